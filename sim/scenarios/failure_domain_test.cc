@@ -1,6 +1,6 @@
 // The choice of buddies while a failure domain returns.
 
-#include "sim/scenarios/scenario.h"
+#include "sim/scenarios/ownership_scenario.h"
 
 namespace shardnat::sim {
 namespace {
@@ -18,12 +18,24 @@ TEST_P(FailureDomainTest, BuddiesMoveToTheOnlyShardOfAFailedDomainThatReturns) {
   sim.RunFor(2s);
   const Node returned_shard = Node::Shard(kDomainSize + GetParam());
   sim.cluster().StartNode(returned_shard);
-  sim.RunFor(25s);
+  sim.RunFor(2s);  // Less than the hold-down.
   for (int index = 0; index < 2 * kDomainSize; ++index) {
     const auto slice = static_cast<SliceId>(index);
     EXPECT_TRUE(sim.GetOwner(slice) == returned_shard || sim.GetBuddy(slice) == returned_shard)
         << "both replicas of slice " << index << " are in one failure domain";
   }
+}
+
+TEST(DomainRestartTest, NoFlowIsLostIfTwoDomainsRestartInTurnWithinTheHoldDown) {
+  OwnershipScenario sim({.shards_per_failure_domain = 2});
+  sim.ConnectFlows(10);
+  for (const auto& domain : {std::vector{kShardC, kShardD}, std::vector{kShardA, kShardB}}) {
+    for (const Node shard : domain) sim.cluster().CrashNode(shard);
+    sim.RunFor(1s);
+    for (const Node shard : domain) sim.cluster().StartNode(shard);
+    sim.RunFor(2s);
+  }
+  sim.AuditAllFlows();
 }
 
 INSTANTIATE_TEST_SUITE_P(EachShard, FailureDomainTest, ::testing::Range(0, kDomainSize));

@@ -84,6 +84,23 @@ TEST_F(ClusterStatusTest, SliceIsUnprotectedBeforeItsOwnerNoticesTheBuddysCrash)
   EXPECT_TRUE(status["shards"][1]["refused"].contains("overload"));
 }
 
+TEST_F(ClusterStatusTest, ReplicasInOneDomainAreUnhealthyWhileAnotherDomainRuns) {
+  state_->registrations.Put({{.id = ShardId{0}, .incarnation = 1, .failure_domain = "rack-a"},
+                             {.id = ShardId{1}, .incarnation = 1, .failure_domain = "rack-a"}});
+  EXPECT_THAT(ListProblems(), IsEmpty());
+
+  state_->registrations.Put({{.id = ShardId{2}, .incarnation = 1, .failure_domain = "rack-b"}});
+  state_->intents.Put({{.id = ShardId{2}}});
+  replies_["shard-2"] = absl::UnavailableError("cannot connect");
+  EXPECT_THAT(ListProblems(), ElementsAre("warning shard_down", "warning replicas_share_domain"));
+  EXPECT_TRUE(BuildStatus().is_healthy);
+
+  AddReply("shard-2", "buddy");
+  (*replies_["shard-2"])["slices"].clear();
+  EXPECT_THAT(ListProblems(), ElementsAre("warning replicas_share_domain"));
+  EXPECT_FALSE(BuildStatus().is_healthy);
+}
+
 TEST_F(ClusterStatusTest, DoesNotBelieveDeposedOwner) {
   ++record_.generation;
   ++record_.epoch;

@@ -380,6 +380,35 @@ void DetectPendingFailbacks(const ClusterStatus& status, Problems& problems) {
                   problems);
 }
 
+// A cluster with one failure domain has no better choice, and so no such problem.
+void DetectSharedDomains(const ClusterStatus& status, Problems& problems) {
+  std::map<std::string_view, bool> has_running_shard;  // By domain.
+  for (const ShardStatus& shard : status.shards) {
+    if (!shard.is_member || shard.is_draining || shard.is_evacuating) continue;
+    has_running_shard[shard.failure_domain] |= shard.node.IsReachable();
+  }
+  bool is_avoidable = false;
+  const auto shares_domain = [&](const SliceStatus& slice) {
+    const ShardStatus* owner = status.FindShard(slice.owner);
+    const ShardStatus* buddy = slice.buddy ? status.FindShard(*slice.buddy) : nullptr;
+    if (owner == nullptr || buddy == nullptr || owner->failure_domain.empty() ||
+        owner->failure_domain != buddy->failure_domain) {
+      return false;
+    }
+    bool has_other_domain = false;
+    for (const auto& [domain, is_running] : has_running_shard) {
+      if (domain == owner->failure_domain) continue;
+      has_other_domain = true;
+      is_avoidable |= is_running;
+    }
+    return has_other_domain;
+  };
+  AddSliceProblem(status, kWarning, "replicas_share_domain", shares_domain,
+                  "both replicas are in one failure domain, whose loss would end their sessions",
+                  problems);
+  if (is_avoidable) problems.back().makes_unhealthy = true;
+}
+
 void DetectSliceProblems(const ClusterStatus& status, Problems& problems) {
   std::set<std::pair<bool, std::string>> causes;
   for (const SliceStatus& slice : status.slices) {
@@ -404,6 +433,7 @@ void DetectSliceProblems(const ClusterStatus& status, Problems& problems) {
   }
   DetectClosedSlices(status, problems);
   DetectPortShortage(status, problems);
+  DetectSharedDomains(status, problems);
   DetectPendingFailbacks(status, problems);
 }
 

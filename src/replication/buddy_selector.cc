@@ -97,21 +97,22 @@ std::optional<store::ReplicaId> BuddySelector::FindBetterBuddy(Time now) {
     if (HasPassedHoldDown(now, replica)) return replica;
     if (rank == 0 && !history_.HasEverFailed(replica.shard) && IsHealthy(replica)) return replica;
   }
-  return FindBuddyInOtherDomain(now);
+  return std::nullopt;
 }
 
 // Any shard of a failed domain may be the only one to return, so this watches all of them.
-std::optional<store::ReplicaId> BuddySelector::FindBuddyInOtherDomain(Time now) {
+std::optional<store::ReplicaId> BuddySelector::FindBuddyInOtherDomain(
+    Time now, Duration retry_delay, std::optional<store::ReplicaId> learner) const {
   if (!record_.buddy || !shards_in_own_domain_.contains(record_.buddy->shard)) return std::nullopt;
+  std::optional<store::ReplicaId> best;
   for (const auto& [replica, eligibility, shares_failure_domain] : candidates_) {
     if (shares_failure_domain || eligibility != Eligibility::kFull) break;
-    if (replica == native_replica_) continue;
-    if (history_.HasEverFailed(replica.shard) ? HasPassedHoldDown(now, replica)
-                                              : IsHealthy(replica)) {
-      return replica;
+    if (best && replica != learner) continue;
+    if (IsHealthy(replica) && !history_.HasFailedAttemptSince(now - retry_delay, replica.shard)) {
+      best = replica;
     }
   }
-  return std::nullopt;
+  return best;
 }
 
 bool BuddySelector::IsHealthy(store::ReplicaId replica) const {

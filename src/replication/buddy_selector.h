@@ -37,13 +37,17 @@ class BuddySelector {
   // Returns the slice's native shard if it is active and past its hold-down.
   std::optional<store::ReplicaId> FindFailbackTarget(Time now);
   // Returns a candidate that ranks above the buddy and is past its hold-down. The first choice has
-  // no hold-down unless it has failed before, and neither has a shard in another failure domain
-  // while the buddy is in the owner's.
+  // no hold-down unless it has failed before.
   std::optional<store::ReplicaId> FindBetterBuddy(Time now);
+
+  // While the buddy is in the owner's failure domain, returns a healthy candidate in another one:
+  // `learner` if it qualifies, so that no snapshot is abandoned. No hold-down applies, because a
+  // flapping buddy only delays new flows, whereas the domain's loss would end every session.
+  std::optional<store::ReplicaId> FindBuddyInOtherDomain(
+      Time now, Duration retry_delay, std::optional<store::ReplicaId> learner) const;
 
  private:
   void ListCandidates();
-  std::optional<store::ReplicaId> FindBuddyInOtherDomain(Time now);
   bool IsHealthy(store::ReplicaId replica) const;
   bool HasPassedHoldDown(Time now, store::ReplicaId replica);
 

@@ -106,7 +106,7 @@ Time Reconfigurer::ReconfigureReplicas(Time now) {
   search_start_ = reason == Reason::kNone ? kNever : std::min(search_start_, now);
   const std::optional<store::ReplicaId> failback_target = selector_.FindFailbackTarget(now);
   std::optional<store::ReplicaId> preferred_buddy =
-      failback_target ? failback_target : selector_.FindBetterBuddy(now);
+      failback_target ? failback_target : FindPreferredBuddy(now);
   // It would replace the buddy that is about to get the slice, and need be no healthier than this
   // worker.
   if (unhealthy_since_ != kNever) preferred_buddy.reset();
@@ -127,6 +127,15 @@ Time Reconfigurer::ReconfigureReplicas(Time now) {
     return now + step - (now - search_start_) % step;
   }
   return now + context_.settings.keepalive_interval;
+}
+
+std::optional<store::ReplicaId> Reconfigurer::FindPreferredBuddy(Time now) {
+  const std::optional<store::ReplicaId> better_buddy = selector_.FindBetterBuddy(now);
+  const OutgoingStream* learner = log_.learner();
+  const std::optional<store::ReplicaId> buddy_in_other_domain = selector_.FindBuddyInOtherDomain(
+      now, GetRequirement(Reason::kFailed).retry_delay,
+      learner != nullptr ? std::optional(learner->follower()) : std::nullopt);
+  return buddy_in_other_domain ? buddy_in_other_domain : better_buddy;
 }
 
 Reconfigurer::Reason Reconfigurer::AssessBuddy(Time now) {

@@ -33,6 +33,7 @@ class Reconfigurer {
   // Why the slice needs another buddy.
   enum class Reason : uint8_t { kNone, kImpaired, kBothUnusable, kLeaving, kFailed };
 
+  std::optional<store::ReplicaId> FindPreferredBuddy(Time now);
   Reason AssessBuddy(Time now);
   BuddySelector::Requirement GetRequirement(Reason reason) const;
   void DriveLearner(Time now, Reason reason, std::optional<store::ReplicaId> preferred_buddy);
