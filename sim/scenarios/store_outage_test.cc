@@ -36,6 +36,18 @@ void ExpectSliceOutlivesItsLease(OwnershipScenario& sim, const Flow& flow) {
   EXPECT_TRUE(sim.AuditFlow(flow));
 }
 
+TEST(StoreOutageTest, BuddyTakesOverThroughAnotherShardWhileTheStoreIsSlow) {
+  OwnershipScenario sim({.store_timeout = 2s});
+  const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
+  sim.CutLinks({kShardB}, {kStore});
+  sim.network().ImpairMessages({.from = {kStore}}, {.delay = 1900ms});
+  sim.RunFor(3s);
+  sim.cluster().CrashNode(kShardA);
+  ASSERT_TRUE(sim.WaitForRole(kShardB, replication::Role::kOwner, 5s));
+  sim.RunFor(10s);
+  ExpectSliceOutlivesItsLease(sim, flow);
+}
+
 TEST(StoreOutageTest, PairDoesNotDependOnAShardThatReturnsDuringTheOutage) {
   OwnershipScenario sim;
   const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());

@@ -34,10 +34,6 @@ absl::StatusOr<store::TransactionResult> GetResult(const store::Transaction& tra
   return DecodeTransactionResponse(response->body, transaction.reads);
 }
 
-Duration GetRemainingTime(Time deadline) {
-  return std::max<Duration>(deadline - Time::clock::now(), kRetryDelay);
-}
-
 // Like os::RetryWhileUnavailable(), with a growing and random interval.
 absl::Status RetryWithBackoff(Duration timeout, const std::function<absl::Status()>& attempt) {
   const Time deadline = Time::clock::now() + timeout;
@@ -79,9 +75,13 @@ struct Client::Implementation {
     return future.get();
   }
 
+  Duration GetRequestTimeout(Time deadline) const {
+    return caller.ExtendTimeout(std::max<Duration>(deadline - Time::clock::now(), kRetryDelay));
+  }
+
   Response CallAndWait(std::string_view path, const std::string& body, Time deadline) {
     return RunAndWait<Response>([&](auto callback) {
-      caller.StartCall(path, body, GetRemainingTime(deadline), std::move(callback));
+      caller.StartCall(path, body, GetRequestTimeout(deadline), std::move(callback));
     });
   }
 
@@ -95,7 +95,7 @@ struct Client::Implementation {
       builder.MergePage(range.start, range.end, entries);
     };
     const auto revision = RunAndWait<absl::StatusOr<store::Revision>>([&](auto callback) {
-      StartListing(*loop, {probe.member_index, ranges, GetRemainingTime(first_page_deadline),
+      StartListing(*loop, {probe.member_index, ranges, GetRequestTimeout(first_page_deadline),
                            on_page, std::move(callback)});
     });
     RETURN_IF_ERROR(revision.status());
@@ -131,10 +131,8 @@ struct Client::Implementation {
   // etcd applies its quota to the writes of a transaction even if the condition is false. Its list
   // of alarms would stay empty until the first write has failed.
   void ProbeQuota() {
-    const std::string key(store::kKeyPrefix);
-    const store::Transaction probe{.conditions = {{key, /*revision=*/-1}}, .writes = {{key, ""}}};
-    caller.StartCall(kTransactionPath, EncodeTransaction(probe), kTransactionTimeout,
-                     [this](const Response& response) {
+    caller.StartCall(kTransactionPath, EncodeWriteProbe(),
+                     caller.ExtendTimeout(kTransactionTimeout), [this](const Response& response) {
                        const bool is_refused =
                            absl::StrContains(response.status().message(), "space exceeded");
                        if (response.ok() || is_refused) is_over_quota = is_refused;
@@ -169,7 +167,8 @@ void Client::Submit(store::Transaction transaction, ResultCallback callback) {
   implementation->loop->ScheduleTask(
       0s, [implementation, transaction = std::move(transaction), callback = std::move(callback)] {
         implementation->caller.StartCall(
-            kTransactionPath, EncodeTransaction(transaction), kTransactionTimeout,
+            kTransactionPath, EncodeTransaction(transaction),
+            implementation->caller.ExtendTimeout(kTransactionTimeout),
             [implementation, transaction, callback](const Response& response) {
               const auto result = GetResult(transaction, response);
               if (!result.ok()) implementation->LogFailure(result.status());
@@ -200,11 +199,12 @@ std::vector<std::string> Client::ListFailedMembers(Duration timeout) {
     return RetryWithBackoff(std::min(timeout, kReadRetryDuration), [&] {
       return implementation_
           ->RunAndWait<absl::StatusOr<std::string>>([&](auto callback) {
-            implementation_->loop->StartTransfer({.member_index = index,
-                                                  .path = kRangePath,
-                                                  .body = EncodeProbeRequest(),
-                                                  .timeout = GetRemainingTime(deadline),
-                                                  .on_completion = std::move(callback)});
+            implementation_->loop->StartTransfer(
+                {.member_index = index,
+                 .path = kRangePath,
+                 .body = EncodeProbeRequest(),
+                 .timeout = implementation_->GetRequestTimeout(deadline),
+                 .on_completion = std::move(callback)});
           })
           .status();
     });

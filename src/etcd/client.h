@@ -18,6 +18,7 @@ enum class ListingScope : uint8_t { kAll, kWithTenants, kWithoutTenants };
 
 // A client of etcd's v3 JSON gateway with one background thread. Methods are thread-safe. Callbacks
 // run on the background thread, must not block, and are not called after the destructor returns.
+// While etcd is slow, the timeout of each request grows by a multiple of its measured latency.
 class Client {
  public:
   using ResultCallback = std::function<void(store::TransactionResult)>;

@@ -113,6 +113,11 @@ std::string EncodePageRequest(const KeyRange& range, size_t limit, store::Revisi
   return request.dump();
 }
 
+std::string EncodeWriteProbe() {
+  const std::string key(store::kKeyPrefix);
+  return EncodeTransaction({.conditions = {{key, /*revision=*/-1}}, .writes = {{key, ""}}});
+}
+
 std::string EncodeProbeRequest() { return json{{"key", EncodeBytes(store::kKeyPrefix)}}.dump(); }
 
 absl::StatusOr<EntryBatch> DecodeRangeResponse(std::string_view response) {

@@ -43,6 +43,8 @@ absl::StatusOr<store::TransactionResult> DecodeTransactionResponse(
 std::string EncodePageRequest(const KeyRange& range, size_t limit, store::Revision revision);
 // A linearizable read that returns only the revision.
 std::string EncodeProbeRequest();
+// A transaction whose condition is always false. It passes through etcd's log like any write.
+std::string EncodeWriteProbe();
 absl::StatusOr<EntryBatch> DecodeRangeResponse(std::string_view response);
 
 std::string EncodeWatchRequest(store::Revision start_revision);

@@ -27,7 +27,7 @@ void Watcher::Start(std::function<void(store::ClusterStatePointer)> on_state) {
 }
 
 void Watcher::SelectMember() {
-  caller_.StartCall(kRangePath, EncodeProbeRequest(), kProbeTimeout,
+  caller_.StartCall(kRangePath, EncodeProbeRequest(), caller_.ExtendTimeout(kProbeTimeout),
                     [this](const auto& response) { RestartOnError(HandleSelection(response)); });
 }
 
@@ -56,9 +56,11 @@ void Watcher::ListKeys() {
   const auto on_completion = [this](const absl::StatusOr<store::Revision>& revision) {
     RestartOnError(HandleListing(revision), listing_backoff_);
   };
-  StartListing(
-      loop_,
-      {member_index_, {MakePrefixRange(store::kKeyPrefix)}, kPageTimeout, on_page, on_completion});
+  StartListing(loop_, {member_index_,
+                       {MakePrefixRange(store::kKeyPrefix)},
+                       caller_.ExtendTimeout(kPageTimeout),
+                       on_page,
+                       on_completion});
 }
 
 absl::Status Watcher::HandleListing(const absl::StatusOr<store::Revision>& revision) {
@@ -106,7 +108,8 @@ absl::Status Watcher::HandleWatchLine(std::string_view line) {
 // read on the same member fails in all three cases. Its revision also reveals a watch that has
 // stalled on a working member, which etcd's guarantees allow.
 void Watcher::ScheduleProbe(store::Revision previous_revision) {
-  HttpLoop::Request request{member_index_, kRangePath, EncodeProbeRequest(), kProbeTimeout};
+  HttpLoop::Request request{member_index_, kRangePath, EncodeProbeRequest(),
+                            caller_.ExtendTimeout(kProbeTimeout)};
   request.on_completion = [this, previous_revision, watch = watch_](const auto& body) {
     if (watch != watch_) return;
     const absl::StatusOr<store::Revision> revision = DecodeRevision(body);

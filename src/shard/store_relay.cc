@@ -14,7 +14,9 @@ constexpr Duration kProbeInterval = 1s;
 // starts of two attempts.
 constexpr Duration kAttemptInterval = 100ms;
 constexpr Duration kLinkTimeout = 100ms;
-constexpr Duration kAnswerTimeout = 500ms;
+// A slow store extends it to a multiple of the last answer's latency.
+constexpr Duration kMinAnswerTimeout = 500ms;
+constexpr int kLatencyMargin = 3;
 // Bounds the links that a worker opens while no shard reaches the store.
 constexpr size_t kMaxPeerCount = 8;
 constexpr size_t kMaxPeerRequestCount = 256;
@@ -101,6 +103,9 @@ void StoreRelay::AnswerPeer(const PeerRequest& request, const store::Transaction
 
 void StoreRelay::HandleRelayedResult(ShardId shard, store::RequestId id,
                                      const store::TransactionResult& result) {
+  const auto send_time = send_times_.extract({id, shard});
+  if (send_time && result.outcome != store::Outcome::kUnknown)
+    answered_send_time_ = send_time.mapped();
   const auto entry = requests_.find(id);
   if (entry == requests_.end()) return;
   Request& request = entry->second;
@@ -123,6 +128,7 @@ void StoreRelay::ReadPeerRegistrations(const store::ClusterState& state) {
 }
 
 Time StoreRelay::Poll(Time now, const store::ClusterState& state) {
+  if (answered_send_time_) relay_latency_ = now - *std::exchange(answered_send_time_, std::nullopt);
   if (now >= next_probe_time_) {
     next_probe_time_ = now + kProbeInterval;
     if (probes_store_) Submit({.reads = {store::GetIntentKey(self_.shard)}});
@@ -134,7 +140,7 @@ Time StoreRelay::Poll(Time now, const store::ClusterState& state) {
     const auto has_failed = [&request = request] {
       return request.has_failed_directly && request.has_failed_attempt && !request.attempt;
     };
-    if (!has_failed()) deadline = std::min(deadline, DriveAttempt(now, state, request));
+    if (!has_failed()) deadline = std::min(deadline, DriveAttempt(now, state, id, request));
     if (has_failed()) failed_ids.push_back(id);
   }
   for (const store::RequestId id : failed_ids) {
@@ -144,7 +150,8 @@ Time StoreRelay::Poll(Time now, const store::ClusterState& state) {
   return failed_ids.empty() ? deadline : now;
 }
 
-Time StoreRelay::DriveAttempt(Time now, const store::ClusterState& state, Request& request) {
+Time StoreRelay::DriveAttempt(Time now, const store::ClusterState& state, store::RequestId id,
+                              Request& request) {
   if (!request.attempt) {
     if (!request.next_attempt_time) {
       request.next_attempt_time = access_.is_direct ? now + kAttemptInterval : now;
@@ -167,7 +174,10 @@ Time StoreRelay::DriveAttempt(Time now, const store::ClusterState& state, Reques
   if (is_up && !attempt.is_sent) {
     DropSupersededWrites(state, request);
     link->SendMessage(wire::FrameType::kStoreRelay, AsBytes(request.message));
-    attempt = {attempt.shard, now + kAnswerTimeout, /*is_sent=*/true};
+    const Duration timeout = std::max(kMinAnswerTimeout, kLatencyMargin * relay_latency_);
+    attempt = {attempt.shard, now + timeout, /*is_sent=*/true};
+    send_times_[{id, attempt.shard}] = now;
+    if (send_times_.size() > kMaxPeerRequestCount) send_times_.erase(send_times_.begin());
   }
   if (now < attempt.deadline && (is_up || !attempt.is_sent)) return attempt.deadline;
   FailAttempt(request);

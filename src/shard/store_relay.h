@@ -69,7 +69,8 @@ class StoreRelay final : public store::StoreClient {
   void HandleRelayedResult(ShardId shard, store::RequestId id,
                            const store::TransactionResult& result);
   // Starts, continues or abandons the attempt of `request`. Returns the time of the next call.
-  Time DriveAttempt(Time now, const store::ClusterState& state, Request& request);
+  Time DriveAttempt(Time now, const store::ClusterState& state, store::RequestId id,
+                    Request& request);
   std::optional<ShardId> SelectPeer(const store::ClusterState& state) const;
   static void DropSupersededWrites(const store::ClusterState& state, Request& request);
   void FailAttempt(Request& request);
@@ -84,6 +85,10 @@ class StoreRelay final : public store::StoreClient {
   std::map<store::RequestId, Request> requests_;
   std::map<store::RequestId, PeerRequest> peer_requests_;  // By the id that `store_` gave them.
   std::set<ShardId> requested_registrations_;
+  // Of the latest attempts without an answer, also after their requests have ended.
+  std::map<std::pair<store::RequestId, ShardId>, Time> send_times_;
+  std::optional<Time> answered_send_time_;  // Of an attempt that was answered since Poll().
+  Duration relay_latency_{};                // Of the last relayed answer.
   StoreAccess access_;
   size_t failed_peer_count_ = 0;
   std::optional<ShardId> selected_peer_;
