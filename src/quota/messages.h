@@ -54,10 +54,6 @@ struct RateRequest {
   uint32_t token_count = 0;
 };
 
-// What release 0.5.0 sends instead, after it has admitted the flows. Its ledger would charge a
-// request like this, also for the tokens that it denies, so a request has a type that it drops.
-struct RateUsage : RateRequest {};
-
 // Ledger to slice: the time in which the bucket would be full again, had it given every requested
 // token. The part above one second is for the tokens that it has denied.
 struct RateBalance {
@@ -65,18 +61,17 @@ struct RateBalance {
   uint32_t refill_delay_us = 0;
 };
 
-// Slice to ledger: unused tokens. Release 0.5.0 drops a message that has this entry.
+// Slice to ledger: unused tokens.
 struct RateRefund {
   TenantId tenant{};
   uint32_t token_count = 0;
 };
 
 // Slice to a ledger that has just moved: the refill delay that the slice knew from the previous
-// one. Repeating it has no effect. Release 0.5.0 drops a message that has this entry.
+// one. Repeating it has no effect.
 struct PreviousBalance : RateBalance {};
 
-using Entry =
-    std::variant<Report, Grant, RateUsage, RateBalance, RateRefund, RateRequest, PreviousBalance>;
+using Entry = std::variant<Report, Grant, RateRequest, RateBalance, RateRefund, PreviousBalance>;
 
 struct MessageHeader {
   Epoch epoch = 0;  // Of the sender.

@@ -275,11 +275,9 @@ Time QuotaManager::Poll(Time now) {
   if (now >= GetPacedDeadline()) SendPacedEntries(now);
   if (now >= next_previous_balance_time_) SendPreviousBalances(now);
   SendRateEntries(now);
-  for (Outbox* outbox : {&rate_outbox_, &outbox_}) {
-    outbox->FlushMessages({epoch_, map_version_}, [&](SliceId destination, Bytes message) {
-      delegate_.SendQuotaMessage(destination, message);
-    });
-  }
+  outbox_.FlushMessages({epoch_, map_version_}, [&](SliceId destination, Bytes message) {
+    delegate_.SendQuotaMessage(destination, message);
+  });
 
   if (!due_accounts_.empty() || !due_ledgers_.empty() || !due_rate_accounts_.empty()) return now;
   const Time rate_deadline = rate_requests_.empty()
@@ -370,7 +368,7 @@ void QuotaManager::ExpireRateRequests(Time now) {
     if (is_unanswered && now < send_time + settings_.rate_request_timeout) return;
     rate_requests_.pop_front();
     if (!is_unanswered) continue;
-    tenant->rate_account->HandleTimeout(now, delegate_.GetWaitingCount(id));
+    tenant->rate_account->HandleTimeout(now, delegate_.GetWaitingCount(id), slices_.size());
     due_rate_accounts_.insert(id);
     delegate_.RetryAdmission(now, id);
   }
@@ -384,8 +382,8 @@ void QuotaManager::SendPreviousBalances(Time now) {
     full_time = std::min(full_time.value_or(kNever),
                          has_rate ? tenant->rate_account->GetBucketFullTime(now) : now);
     if (*full_time <= now) continue;
-    rate_outbox_.AddEntry(ring_.FindLedgerSlice(id),
-                          PreviousBalance{{id, static_cast<uint32_t>((*full_time - now) / 1us)}});
+    outbox_.AddEntry(ring_.FindLedgerSlice(id),
+                     PreviousBalance{{id, static_cast<uint32_t>((*full_time - now) / 1us)}});
   }
   absl::erase_if(moved_buckets_, [&](const auto& bucket) { return bucket.second <= now; });
   next_previous_balance_time_ =
@@ -399,10 +397,10 @@ void QuotaManager::SendRateEntries(Time now) {
     if (tenant == nullptr || !tenant->rate_account) continue;
     const uint32_t waiting_count = delegate_.GetWaitingCount(id);
     const RateRefund refund = tenant->rate_account->StartRefund(waiting_count);
-    if (refund.token_count > 0) rate_outbox_.AddEntry(ring_.FindLedgerSlice(id), refund);
+    if (refund.token_count > 0) outbox_.AddEntry(ring_.FindLedgerSlice(id), refund);
     const RateRequest request = tenant->rate_account->StartRequest(now, waiting_count);
     if (request.token_count == 0) continue;
-    rate_outbox_.AddEntry(ring_.FindLedgerSlice(id), request);
+    outbox_.AddEntry(ring_.FindLedgerSlice(id), request);
     rate_requests_.emplace_back(now, id);
   }
 }

@@ -134,7 +134,6 @@ class QuotaManager {
   QuotaDelegate& delegate_;
   MessageGate gate_;
   Outbox outbox_;
-  Outbox rate_outbox_;  // For rate entries to a ledger, whose messages a 0.5.0 shard drops whole.
 
   MapVersion map_version_ = 0;
   SliceCapacities slices_;

@@ -474,14 +474,36 @@ TEST(QuotaManagerTest, UnusedRateTokenReturnsToTheLedger) {
   EXPECT_EQ(cluster.GetOwner(1).session_count, 1);
 }
 
-TEST(QuotaManagerTest, SliceKeepsTheRateAloneWhileTheLedgerIsSilent) {
+TEST(QuotaManagerTest, RateLimitIsClusterWideWhileTheLedgerIsSilent) {
+  for (const int used_slice_count : {1, 4, 15}) {
+    Cluster cluster(16);
+    cluster.SetLimits({.new_flows_per_second = 100});
+    const auto count_admissions = [&] {
+      const uint32_t previous_count = cluster.GetTotal(&Owner::session_count);
+      for (int index = 0; index < 10'000; ++index) {
+        cluster.OpenFlows(cluster.GetLedgerIndex() + 1 + index % used_slice_count, 1);
+        cluster.RunFor(1ms);
+      }
+      return cluster.GetTotal(&Owner::session_count) - previous_count;
+    };
+    count_admissions();
+    cluster.unreachable_slice = SliceId(cluster.GetLedgerIndex());
+    const uint32_t count = count_admissions();
+    EXPECT_GT(count, 900) << used_slice_count;
+    EXPECT_LT(count, 1300) << used_slice_count;
+  }
+}
+
+TEST(QuotaManagerTest, BurstAboveTheShareWaitsForASilentLedger) {
   Cluster cluster(4);
   cluster.SetLimits({.new_flows_per_second = 100});
   cluster.unreachable_slice = SliceId(cluster.GetLedgerIndex());
-  cluster.OpenFlows(cluster.GetLedgerIndex() + 1, 300);
-  cluster.RunFor(60ms);
-  EXPECT_NEAR(cluster.GetTotal(&Owner::session_count), 103, 3);
-  EXPECT_EQ(cluster.GetTotal(&Owner::waiting_count), 0);
+  cluster.OpenFlows(cluster.GetLedgerIndex() + 1, 80);
+  cluster.RunFor(410ms);
+  EXPECT_NEAR(cluster.GetTotal(&Owner::session_count), 10, 1);
+  cluster.unreachable_slice.reset();
+  cluster.RunFor(100ms);
+  EXPECT_EQ(cluster.GetTotal(&Owner::session_count), 80);
 }
 
 }  // namespace
