@@ -1,5 +1,9 @@
 #pragma once
 
+#include <deque>
+#include <utility>
+
+#include "absl/container/flat_hash_map.h"
 #include "nat/flow_event.h"
 #include "nat/session_lifetimes.h"
 #include "nat/session_store.h"
@@ -7,6 +11,9 @@
 namespace shardnat::nat {
 
 // Reports the bindings of one table to the flow log.
+//
+// An owner can revoke a Delete until its commit, and a replaced buddy never learns of that. So a
+// follower's kDeleted event waits for the commit, and is lost with the table if none arrives.
 class FlowReporter {
  public:
   // `sink` may be null. All three must outlive the reporter.
@@ -14,10 +21,22 @@ class FlowReporter {
                Time now);
 
   void ReportEvent(Time now, FlowEvent::Kind kind, const Session& session, bool is_owner);
+  // The record at `position` causes the following events. 0 stands for a committed record.
+  void SetAppliedPosition(uint64_t position) { applied_position_ = position; }
+  // Lets the next report include the deletions of the records up to `position`.
+  void CommitAppliedRecords(uint64_t position);
   // Reports the coverage and a bounded number of active sessions, if they are due.
   void ReportSynchronized(Time now, Time confirmed_time, bool is_owner);
 
  private:
+  struct DeferredDeletion {
+    FlowEvent event;
+    Time time;  // Of `event.age`.
+    uint64_t position = 0;
+  };
+
+  void ReportDeletion(Time now, DeferredDeletion deletion);
+  void ReportCommittedDeletions(Time now);
   void ReportActiveSessions(Time now, bool is_owner);
 
   const SessionStore& store_;
@@ -27,6 +46,12 @@ class FlowReporter {
   SessionId next_active_report_id_ = 1;
   Coverage coverage_;
   Time next_coverage_report_time_;
+
+  uint64_t applied_position_ = 0;
+  absl::flat_hash_map<Endpoint, DeferredDeletion> deletions_;
+  // Has every entry of `deletions_` in the order of the log, and some that were erased from it.
+  std::deque<std::pair<Endpoint, uint64_t>> deletion_positions_;
+  size_t committed_deletion_count_ = 0;  // At the front of `deletion_positions_`.
 };
 
 }  // namespace shardnat::nat
