@@ -22,3 +22,20 @@ reset and was closed for another hour, so they had passed only through the bug. 
 
 **Tests.** `test_closure_of_every_active_slice_lasts_until_the_operator_ends_it`, `ClosureTest.LossOfEverySliceShortensNoClosure` and
 `ClosureTest.DrainOfEveryOpenSliceShortensNoClosure`.
+
+## The loss of etcd's data and of every disk too
+
+**Problem.** Only the shards' file `used-prefix` told a lost prefix from a new one, and it is in `flow_log.directory`. Without those disks, or with
+the log turned off, `shard add` opened the prefixes at once.
+
+| Option | Result |
+|---|---|
+| Every prefix starts closed unless the operator passes a flag | Every installation and script needs the flag, so it would be passed from habit |
+| A host's map version is above etcd's | The evidence ends with the first `shard add`, whose map the hosts adopt. The next shard would start open |
+| Mark the whole cluster in etcd at that first `shard add` | A new prefix would start closed years later too |
+| Each host remembers the slices of all its maps, and `shard add` asks (chosen) | No new record, and nothing changes for a first installation |
+
+etcd deletes no slice record, so one that a host has seen and etcd lacks proves the loss. Hosts are not trusted, but a false claim only closes a new prefix until `slice reopen`.
+`used-prefix` stays, because only it has the tenants' longest timeout, and it works while no host answers.
+
+**Test.** `test_lost_prefix_is_added_closed_without_its_disk`.

@@ -17,6 +17,7 @@ namespace {
 using store::ClusterState;
 
 constexpr Duration kRegistrationTimeout = 5s;
+constexpr Duration kSeenSlicesTimeout = 2s;
 constexpr Duration kProtectionTimeout = 60s;
 constexpr Duration kPollInterval = 25ms;
 constexpr Duration kProgressInterval = 200ms;
@@ -43,6 +44,22 @@ absl::Status CheckShardsCanBeAdded(const ClusterStatus& status, std::span<const 
     RETURN_IF_ERROR(CheckKeysOfNewShard(status, shard->node));
   }
   return absl::OkStatus();
+}
+
+// The hosts' flows outlive the loss of every shard and of etcd's data, and so do their maps. All
+// hosts get the same maps, so a missing or malformed reply is ignored.
+store::SeenSlices ListSlicesSeenByHosts(OperatorClient& client) {
+  store::SeenSlices slices;
+  for (const auto& [host, reply] :
+       client.CallNodes(client.ListKnownNodes("host-"),
+                        {.path = "/v1/seen-slices", .timeout = kSeenSlicesTimeout})) {
+    if (!reply.ok() || !reply->contains("slices")) continue;
+    for (const auto& [prefix_text, id] : reply->at("slices").items()) {
+      const absl::StatusOr<Ipv4Prefix> prefix = ParseIpv4Prefix(prefix_text);
+      if (prefix.ok() && id.is_number_unsigned()) slices.emplace(*prefix, id.get<SliceId>());
+    }
+  }
+  return slices;
 }
 
 absl::Status CheckNativeSlices(const ClusterStatus& status, ShardId shard, bool require_ownership) {
@@ -166,9 +183,12 @@ absl::Status AddShards(OperatorClient& client, std::span<const ShardId> shards) 
   RETURN_IF_ERROR(os::RetryWhileUnavailable(kRegistrationTimeout, kPollInterval, [&] {
     return CheckShardsCanBeAdded(client.GetStatus(), shards);
   }));
+  const store::SeenSlices seen_slices = ListSlicesSeenByHosts(client);
   store::ClusterStatePointer latest;
   for (const ShardId shard : shards) {
-    const auto plan = [&](const ClusterState& state) { return PlanSliceCreation(state, shard); };
+    const auto plan = [&](const ClusterState& state) {
+      return PlanSliceCreation(state, shard, store::kDefaultSliceCount, seen_slices);
+    };
     ASSIGN_OR_RETURN(latest, client.ApplyCheckedChange(plan));
   }
   // The first shard of a cluster can have no buddy yet, and takes no bucket from another shard.

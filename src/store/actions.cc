@@ -151,6 +151,14 @@ Epoch GetLostEpoch(const ClusterState& state, Ipv4Prefix prefix) {
   return lost_epoch;
 }
 
+// The store deletes no record, so it lacks one only if it has lost data.
+bool LacksSeenSlice(const ClusterState& state, Ipv4Prefix prefix, const SeenSlices& seen_slices) {
+  return std::ranges::any_of(seen_slices, [&](const auto& seen) {
+    const SliceRecord* record = state.slices.Find(seen.second);
+    return seen.first.Overlaps(prefix) && (record == nullptr || record->prefix != seen.first);
+  });
+}
+
 // Whether the last slice with some address in `prefix` may have left live flows.
 bool InheritsLostFlows(const ClusterState& state, Ipv4Prefix prefix) {
   std::vector<Ipv4Prefix> lost_prefixes;
@@ -199,7 +207,7 @@ absl::StatusOr<Transaction> PlanRegistration(const ClusterState& state,
 }
 
 absl::StatusOr<Transaction> PlanSliceCreation(const ClusterState& state, ShardId shard,
-                                              int slice_count) {
+                                              int slice_count, const SeenSlices& seen_slices) {
   if (slice_count < 1 || slice_count > kMaxSliceCount ||
       !std::has_single_bit<uint32_t>(slice_count)) {
     return MakeInvalidArgument("slice count {} is not a power of two from 1 to {}", slice_count,
@@ -211,7 +219,8 @@ absl::StatusOr<Transaction> PlanSliceCreation(const ClusterState& state, ShardId
 
   const Ipv4Prefix prefix = registration->prefix;
   ASSIGN_OR_RETURN(SliceVersion version, GetInitialVersion(state, prefix));
-  const Epoch lost_epoch = GetLostEpoch(state, prefix);
+  Epoch lost_epoch = GetLostEpoch(state, prefix);
+  if (LacksSeenSlice(state, prefix, seen_slices)) lost_epoch = std::max(lost_epoch, version.epoch);
   // The store has then lost the prefix's last slices, whose flows may be live.
   const bool has_lost_slices = lost_epoch >= version.epoch;
   if (has_lost_slices) version.epoch = lost_epoch + 1;

@@ -4,6 +4,7 @@
 // change. If it is rejected or its outcome is unknown, plan again from a fresh state: every action
 // is idempotent, and returns a transaction without writes if there is nothing left to do.
 
+#include <set>
 #include <span>
 
 #include "base/random.h"
@@ -19,10 +20,16 @@ inline constexpr int kDefaultSliceCount = 4;
 absl::StatusOr<Transaction> PlanRegistration(const ClusterState& state,
                                              ShardRegistration& registration);
 
+// Slices that some node has seen in a placement map.
+using SeenSlices = std::set<std::pair<Ipv4Prefix, SliceId>>;
+
 // The first step of adding a registered shard: makes it a member, and splits its prefix into
-// `slice_count` slices (a power of two; fewer if there are fewer addresses) that it owns.
+// `slice_count` slices (a power of two; fewer if there are fewer addresses) that it owns. They
+// start closed if the store lacks a slice of that prefix which `seen_slices` or a shard's disk has.
+// `seen_slices` must have been read before `state`.
 absl::StatusOr<Transaction> PlanSliceCreation(const ClusterState& state, ShardId shard,
-                                              int slice_count = kDefaultSliceCount);
+                                              int slice_count = kDefaultSliceCount,
+                                              const SeenSlices& seen_slices = {});
 
 // The second step, once the slices are protected: gives the slices of `shards` their buckets.
 // `random` and `bucket_count` matter only for the cluster's first map.

@@ -89,6 +89,22 @@ TEST_F(ActionsTest, ReusedPrefixGetsHigherEpoch) {
   EXPECT_EQ(GetNativeSlices(state(), ShardId{0}).at(0).initial_epoch, 3);
 }
 
+TEST_F(ActionsTest, PrefixStartsClosedOnlyIfTheStoreLacksASliceOfItThatANodeHasSeen) {
+  const auto starts_closed = [&](uint8_t number, const SeenSlices& seen_slices) {
+    ShardRegistration registration = MakeRegistration(number);
+    Apply(PlanRegistration(state(), registration));
+    Apply(PlanSliceCreation(state(), registration.id, kDefaultSliceCount, seen_slices));
+    return MayHaveLostFlows(state(), GetNativeSlices(state(), registration.id).at(0));
+  };
+  EXPECT_TRUE(starts_closed(3, {{MakeRegistration(3).prefix, SliceId{99}}}));
+  EXPECT_TRUE(starts_closed(4, {{MakeRegistration(4).prefix, SliceId{0}}}));  // A reused id.
+  EXPECT_FALSE(starts_closed(5, {{MakeRegistration(6).prefix, SliceId{99}}}));
+
+  const SliceRecord unused = GetNativeSlices(state(), ShardId{5}).at(0);
+  Apply(PlanRemoval(state(), ShardId{5}, /*discard_sessions=*/true));
+  EXPECT_FALSE(starts_closed(5, {{unused.prefix, unused.id}}));
+}
+
 TEST_F(ActionsTest, ReusedPrefixGetsHigherGeneration) {
   Apply(PlanRemoval(state(), ShardId{0}, /*discard_sessions=*/true));
   AddShard(0);

@@ -255,18 +255,19 @@ def test_prefix_whose_slices_etcd_has_lost_is_added_closed(start_cluster, start_
     traffic.open_flows(80)
 
 
-@pytest.mark.parametrize("erased_shards", [
-    pytest.param(SHARDS[1:], id="one_disk_remains"),
-    pytest.param(SHARDS, id="no_disk_remains", marks=known_issue("it equals a first start"))])
-def test_lost_prefix_is_added_closed_without_its_disk(start_cluster, erased_shards):
+@pytest.mark.parametrize("evidence", ["one_disk", "host"])
+def test_lost_prefix_is_added_closed_without_its_disk(start_cluster, evidence):
     cluster = start_cluster(shards=3, hosts=1, settings=SETTINGS)
     replace_etcd(cluster, SHARDS)
-    delete_flow_logs(cluster, erased_shards)
+    delete_flow_logs(cluster, SHARDS if evidence == "host" else SHARDS[1:])
+    if evidence == "one_disk":
+        omit_from_operator_config(cluster, ["host-0"])
     for shard in SHARDS:
         cluster.start_node(shard)
-    cluster.run("shard", "add", *SHARDS)
-    closed_seconds = [row["closed_seconds"] for row in cluster.wait_until_healthy()["slices"]]
-    check_promise(min(closed_seconds) > 7000, closed_seconds)
+    cluster.run("shard", "add", *SHARDS[:2])
+    time.sleep(5)  # The host replaces its map by one without the last shard's prefix.
+    cluster.run("shard", "add", SHARDS[2])
+    assert all(row["closed_seconds"] > 7000 for row in cluster.wait_until_healthy()["slices"])
 
 
 @pytest.mark.parametrize("has_backup", [False, True])
@@ -334,6 +335,7 @@ def test_slice_that_had_no_buddy_in_the_backup_is_reset_closed(start_cluster, tm
     cluster = start_cluster(shards=3, hosts=1, settings=SETTINGS)
     replace_etcd(cluster, SHARDS)
     delete_flow_logs(cluster, SHARDS)
+    omit_from_operator_config(cluster, ["host-0"])  # The start then equals a first installation.
     for shard in SHARDS:
         cluster.start_node(shard)
     cluster.run("shard", "add", SHARDS[0])

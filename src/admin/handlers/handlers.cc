@@ -50,6 +50,13 @@ void AddHandlers(Server& server, server::RouterServer& node) { AddCommonHandlers
 void AddHandlers(Server& server, server::HostServer& node) {
   AddCommonHandlers(server, node);
   AddVmHandlers(server, node);
+  server.AddQueryHandler("/v1/seen-slices", [&node]() -> absl::StatusOr<json> {
+    json slices = json::object();
+    RETURN_IF_ERROR(node.RunOnWorker(0, [&](host::HostAgent& agent, Time) {
+      for (const auto& [prefix, id] : agent.maps().ListSeenSlices()) slices[ToString(prefix)] = id;
+    }));
+    return json{{"slices", std::move(slices)}};
+  });
 }
 
 }  // namespace shardnat::admin
