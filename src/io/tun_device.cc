@@ -152,7 +152,7 @@ absl::StatusOr<PacketBatch> TunDevice::ReadPackets() {
       return PacketBatch{segmenter.GetPackets(), InputState::kDrained};
     if (size < 0 && errno == EBADFD) return MakeFailedPrecondition("the TUN device was deleted");
     // Any other error concerns one packet, which the kernel has dropped.
-    const Bytes message(buffer.data(), std::max<ssize_t>(size, 0));
+    const MutableBytes message(buffer.data(), std::max<ssize_t>(size, 0));
     byte_count += message.size();
     --packet_credit_;
     if (!HandleMessage(message, segmenter)) counters_.Add(TunCounter::kInvalidOffload);
@@ -160,10 +160,11 @@ absl::StatusOr<PacketBatch> TunDevice::ReadPackets() {
   return PacketBatch{segmenter.GetPackets(), InputState::kBacklogged};
 }
 
-bool TunDevice::HandleMessage(Bytes message, packet::Segmenter& batch) {
+bool TunDevice::HandleMessage(MutableBytes message, packet::Segmenter& batch) {
   if (message.size() <= sizeof(VirtioHeader)) return false;
-  const Bytes bytes = message.subspan(sizeof(VirtioHeader));
+  const MutableBytes bytes = message.subspan(sizeof(VirtioHeader));
   const Offload offload = ToOffload(LoadUnaligned<VirtioHeader>(message.data()));
+  packet::CompleteTotalSize(bytes, offload);
   const std::optional<packet::LargePacket> large_packet = ParseLargePacket(bytes, offload);
   if (large_packet) packet_credit_ -= std::max<int64_t>(large_packet->CountSegments(), 1) - 1;
   if (large_packet && large_packet_handler_ && offload.segment_size >= kMinHandledSegmentSize) {

@@ -78,7 +78,7 @@ class TunDevice final : public PacketSink {
 
  private:
   // Returns false if `message`, a virtio header and a packet, is invalid.
-  bool HandleMessage(Bytes message, packet::Segmenter& batch);
+  bool HandleMessage(MutableBytes message, packet::Segmenter& batch);
   void WriteToKernel(Bytes packet, const packet::Offload& offload);
 
   os::FileDescriptor descriptor_;

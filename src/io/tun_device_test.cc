@@ -1,11 +1,17 @@
 #include "io/tun_device.h"
 
 #include <gmock/gmock.h>
+#include <linux/if_ether.h>
+#include <linux/if_packet.h>
 #include <linux/if_tun.h>
+#include <net/if.h>
+#include <netinet/in.h>
 #include <sys/ioctl.h>
 
 #include "io/udp_socket.h"
 #include "os/testing/network_namespace_fixture.h"
+#include "packet/checksum.h"
+#include "packet/testing/packet_builder.h"
 
 namespace shardnat::io {
 namespace {
@@ -32,6 +38,10 @@ class TunDeviceTest : public os::NetworkNamespaceFixture {
   // Sends datagrams of 3 bytes, and returns the payloads read.
   std::vector<std::string> TransferDatagrams(std::string_view bytes) {
     SendDatagrams(bytes, 3);
+    return ReadPayloads();
+  }
+
+  std::vector<std::string> ReadPayloads() {
     const PacketBatch batch = device_->ReadPackets().value();
     std::vector<std::string> payloads;
     for (const Bytes packet : batch.packets) {
@@ -66,6 +76,27 @@ TEST_F(TunDeviceTest, LargePacketHandlerGetsEarlierPacketsFirstAndMayDecline) {
   if (consumed_sizes.empty()) GTEST_SKIP() << "UDP segmentation offload needs Linux 6.2";
   EXPECT_THAT(consumed_sizes, ElementsAre(1, 1500, 2));
   EXPECT_EQ(batch.packets.size(), 4);
+}
+
+TEST_F(TunDeviceTest, TsoFrameWithATotalLengthOfZeroIsSegmented) {
+  OpenDevice();
+  const std::string first(100, 'a');
+  packet::PacketBuffer frame = packet::BuildPacket({.payload = first + "b"});
+  Store16(&frame[packet::ipv4::kLengthOffset], 0);
+  packet::StoreIpChecksum(frame.data());
+  // A virtio_net_hdr: TCP segments of 100 bytes behind 40 of headers, with a partial checksum.
+  frame.insert(frame.begin(), {1, 1, 40, 0, 100, 0, 20, 0, 16, 0});
+  const os::FileDescriptor sender(socket(AF_PACKET, SOCK_RAW, 0));
+  const int is_enabled = 1;
+  ASSERT_EQ(setsockopt(sender.Get(), SOL_PACKET, PACKET_VNET_HDR, &is_enabled, sizeof(is_enabled)),
+            0);
+  const sockaddr_ll device{.sll_family = AF_PACKET,
+                           .sll_protocol = htons(ETH_P_IP),
+                           .sll_ifindex = static_cast<int>(if_nametoindex("tun"))};
+  ASSERT_EQ(sendto(sender.Get(), frame.data(), frame.size(), 0,
+                   reinterpret_cast<const sockaddr*>(&device), sizeof(device)),
+            frame.size());
+  EXPECT_THAT(ReadPayloads(), ElementsAre(first, "b"));
 }
 
 TEST_F(TunDeviceTest, ResetsTheHeaderSizeOfAPersistentDevice) {

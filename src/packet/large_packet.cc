@@ -35,6 +35,17 @@ struct HeaderTemplate {
 
 }  // namespace
 
+void CompleteTotalSize(MutableBytes bytes, const Offload& offload) {
+  if (offload.kind != Offload::Kind::kTcp || bytes.size() < ipv4::kMinHeaderSize ||
+      bytes.size() > ipv4::kMaxPacketSize || Load16(&bytes[ipv4::kLengthOffset]) != 0) {
+    return;
+  }
+  ChecksumDelta delta;
+  delta.ReplaceField(0, bytes.size());
+  Store16(&bytes[ipv4::kLengthOffset], bytes.size());
+  Store16(&bytes[ipv4::kChecksumOffset], delta.ApplyTo(Load16(&bytes[ipv4::kChecksumOffset])));
+}
+
 std::optional<LargePacket> ParseLargePacket(Bytes bytes, const Offload& offload) {
   if (offload.kind == Offload::Kind::kNone || offload.segment_size == 0) return std::nullopt;
   const LargePacket packet{ParsePacket(bytes), offload.segment_size};

@@ -23,6 +23,10 @@ struct LargePacket {
   }
 };
 
+// Sets a total length of 0 in the IP header of the untrusted `bytes` to their size, if `offload`
+// asks for TCP segmentation. Windows drivers leave that field to the device, and Linux accepts it.
+void CompleteTotalSize(MutableBytes bytes, const Offload& offload);
+
 // Returns nullopt unless `offload` asks for segmentation, fits the untrusted `bytes` and gives at
 // most kMaxSegmentCount segments.
 std::optional<LargePacket> ParseLargePacket(Bytes bytes, const Offload& offload);
