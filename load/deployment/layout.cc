@@ -25,11 +25,7 @@ LayoutNode ReadNode(const TableReader& table) {
   table.ReadValue(table.Require("id"), node.node, ParseNode);
   table.ReadArray("command", node.command, ParseArgument);
   table.CheckCondition(!node.command.empty(), "command", "expected a program and its arguments");
-  std::vector<uint16_t> ports;
-  table.ReadArray("ports", ports, config::MakeNumberParser<uint16_t>());
-  const bool is_range = ports.size() == 2 && ports[0] <= ports[1];
-  table.CheckCondition(is_range, "ports", "expected [first, last]");
-  if (is_range) node.ports = {ports[0], ports[1]};
+  table.ReadValue(table.Require("address"), node.address, ParseIpv4Address);
   return node;
 }
 
@@ -44,6 +40,7 @@ absl::StatusOr<Layout> LoadLayout(const std::filesystem::path& path) {
   int total_thread_count = 0;
   for (const TableReader& table : root.ListTables(root.Require("parts"))) {
     LayoutPart& part = layout.parts.emplace_back();
+    table.ReadValue(table.Require("bridge"), part.bridge, ParseArgument);
     table.ReadValue(table.Require("address"), part.address, ParseIpv4Address);
     table.ReadNumber("threads", part.thread_count, 0, kMaxThreadCount);
     table.ReadArray("routers", part.routers, ParseRouterId);

@@ -6,7 +6,6 @@
 #include <string>
 #include <vector>
 
-#include "cluster/switch_table.h"
 #include "load/deployment/deployment.h"
 
 namespace shardnat::load {
@@ -15,11 +14,12 @@ namespace shardnat::load {
 struct LayoutNode {
   Node node;
   std::vector<std::string> command;
-  cluster::PortRange ports;  // The ports on which it listens.
+  Ipv4Address address;  // See NodeNetwork.
 };
 
 struct LayoutPart {
-  Ipv4Address address;
+  std::string bridge;
+  Ipv4Address address;  // That of `bridge`, and of the part's hosts.
   int thread_count = 0;
   std::vector<RouterId> routers;  // Those that its hosts use. Empty for all.
   std::vector<LayoutNode> nodes;

@@ -8,6 +8,7 @@
 #include "config/node_config.h"
 #include "load/deployment/gateway_settings.h"
 #include "load/deployment/kernel_drops.h"
+#include "load/deployment/node_network.h"
 #include "os/scheduling.h"
 
 namespace shardnat::load {
@@ -25,13 +26,6 @@ absl::Status EndProcess(os::ProcessIdentity process, int signal_number) {
 
 absl::Status RunNft(const std::string& script) {
   return os::RunCommand({{"nft", "-f", "-"}}, script).status();
-}
-
-// Neither a signal nor the firewall stops an XDP program.
-absl::Status CheckNoXdpProgram(std::string_view fault) {
-  ASSIGN_OR_RETURN(const std::string devices, os::RunCommand({{"ip", "link", "show"}}));
-  if (devices.find("prog/xdp") == std::string::npos) return absl::OkStatus();
-  return MakeFailedPrecondition("with --layout, {} needs nodes with fast_path.xdp = false", fault);
 }
 
 // Hosts need the routers' link settings, also those on a router's command line.
@@ -55,7 +49,9 @@ class PartDeployment final : public Deployment {
  public:
   PartDeployment(const Workload& workload, const Layout& layout, size_t part_index,
                  std::filesystem::path state_directory)
-      : part_index_(part_index), state_directory_(std::move(state_directory)) {
+      : part_(layout.parts[part_index]),
+        part_index_(part_index),
+        state_directory_(std::move(state_directory)) {
     for (size_t index = 0; index < layout.parts.size(); ++index) {
       for (LayoutNode node : layout.parts[index].nodes) {
         if (node.node.role != Role::kControlPlane) {
@@ -63,7 +59,7 @@ class PartDeployment final : public Deployment {
             node.command.push_back("--set=" + setting);
           }
         }
-        nodes_[node.node] = {node, index, layout.parts[index].address};
+        nodes_[node.node] = {node, index};
       }
     }
   }
@@ -74,7 +70,7 @@ class PartDeployment final : public Deployment {
 
   absl::Status StartNodes(const Topology& topology, const Layout& layout) {
     ASSIGN_OR_RETURN(fabric_, LoadFabricAccess(GetRouterConfigSource(layout)));
-    fabric_.host_address = layout.parts[part_index_].address;
+    fabric_.host_address = part_.address;
     ASSIGN_OR_RETURN(operator_, operations::OperatorClient::Open(state_directory_));
     for (const auto& [node, entry] : nodes_) {
       const bool is_spare = node.role == Role::kShard && node.index >= topology.shard_count;
@@ -106,7 +102,7 @@ class PartDeployment final : public Deployment {
 
   std::optional<Ipv4Address> FindDeliveryAddress(Node shard) const override {
     const auto entry = nodes_.find(shard);
-    return entry == nodes_.end() ? std::nullopt : std::optional(entry->second.address);
+    return entry == nodes_.end() ? std::nullopt : std::optional(entry->second.layout.address);
   }
 
   absl::StatusOr<CounterMap> ReadKernelDrops() const override {
@@ -115,13 +111,22 @@ class PartDeployment final : public Deployment {
     CounterMap total;
     for (const auto& [name, count] : drops)
       total[fmt::format("part-{}.{}", part_index_, name)] = count;
+    for (const auto& [node, network] : GetNetworks()) {
+      ASSIGN_OR_RETURN(drops, ReadNamespaceDrops(network->GetNamespacePath()));
+      for (const auto& [name, count] : drops) total[node.GetName() + "." + name] = count;
+    }
     return total;
   }
 
   absl::Status StartNode(Node node) override {
-    RETURN_IF_ERROR(EndProcess(GetProcesses()[node], SIGKILL));  // Completes a silent crash.
+    RETURN_IF_ERROR(EndProcess(GetProcesses()[node], SIGKILL));
+    const LayoutNode& layout = nodes_.at(node).layout;
+    std::shared_ptr<NodeNetwork> network = GetNetworks()[node];
+    if (network == nullptr) {
+      ASSIGN_OR_RETURN(network, NodeNetwork::Create(part_, layout));
+    }
     ASSIGN_OR_RETURN(const os::ProcessIdentity process,
-                     os::StartDaemon({nodes_.at(node).layout.command},
+                     os::StartDaemon({layout.command, network->GetNamespacePath()},
                                      state_directory_ / (node.GetName() + ".log")));
     if (node.role == Role::kControlPlane) {
       // The other nodes raise their own sessions' priority, and would starve etcd.
@@ -129,13 +134,18 @@ class PartDeployment final : public Deployment {
     }
     const std::lock_guard lock(mutex_);
     processes_[node] = process;
+    networks_[node] = std::move(network);
     return absl::OkStatus();
   }
 
-  // A silently crashed process stays stopped until its restart, so that its sockets stay open.
+  // A silent crash is the loss of the node's machine, with its XDP program.
   absl::Status CrashNode(Node node, bool is_silent) override {
-    if (is_silent) RETURN_IF_ERROR(CheckNoXdpProgram("a silent crash"));
-    return os::SendSignal(GetProcesses()[node], is_silent ? SIGSTOP : SIGKILL);
+    if (is_silent) {
+      RETURN_IF_ERROR(GetNetworks().at(node)->Disconnect());
+      const std::lock_guard lock(mutex_);
+      networks_.erase(node);
+    }
+    return os::SendSignal(GetProcesses()[node], SIGKILL);
   }
 
   absl::Status StopNode(Node node) override { return EndProcess(GetProcesses()[node], SIGTERM); }
@@ -144,15 +154,11 @@ class PartDeployment final : public Deployment {
     std::string rules;
     for (const auto& [source, destination] : links) {
       if (!ControlsNode(destination)) continue;
-      const cluster::PortRange source_ports = GetPorts(source, destination);
-      const cluster::PortRange destination_ports = GetPorts(destination, source);
-      rules += fmt::format(
-          "ip saddr {} th sport >= {} th sport <= {} th dport >= {} th dport <= {} drop\n",
-          ToString(nodes_.at(source).address), source_ports.first, source_ports.last,
-          destination_ports.first, destination_ports.last);
+      rules +=
+          fmt::format("ip saddr {} ip daddr {} drop\n", ToString(nodes_.at(source).layout.address),
+                      ToString(nodes_.at(destination).layout.address));
     }
     if (rules.empty()) return RevertAction(absl::OkStatus);
-    RETURN_IF_ERROR(CheckNoXdpProgram("a partition"));
     // Parts may share a machine, and so a firewall.
     const std::string table = fmt::format("table ip shardnat_cut_{}_{}", part_index_, ++cut_count_);
     RETURN_IF_ERROR(RunNft(
@@ -170,7 +176,6 @@ class PartDeployment final : public Deployment {
   struct NodeEntry {
     LayoutNode layout;
     size_t part_index = 0;
-    Ipv4Address address;
   };
 
   std::optional<size_t> FindPart(Node node) const {
@@ -178,12 +183,12 @@ class PartDeployment final : public Deployment {
     return entry == nodes_.end() ? std::nullopt : std::optional(entry->second.part_index);
   }
 
-  // The ports that `node` uses on its link with `peer`. Clients of etcd use any port.
-  cluster::PortRange GetPorts(Node node, Node peer) const {
-    const bool is_client = peer.role == Role::kControlPlane && node.role != Role::kControlPlane;
-    return is_client ? cluster::PortRange() : nodes_.at(node).layout.ports;
+  std::map<Node, std::shared_ptr<NodeNetwork>> GetNetworks() const {
+    const std::lock_guard lock(mutex_);
+    return networks_;
   }
 
+  const LayoutPart part_;
   const size_t part_index_;
   const std::filesystem::path state_directory_;
   std::map<Node, NodeEntry> nodes_;
@@ -191,7 +196,8 @@ class PartDeployment final : public Deployment {
   std::unique_ptr<operations::OperatorClient> operator_;
   std::atomic<uint32_t> cut_count_ = 0;
   mutable std::mutex mutex_;
-  std::map<Node, os::ProcessIdentity> processes_;  // Guarded by mutex_.
+  std::map<Node, os::ProcessIdentity> processes_;          // Guarded by mutex_.
+  std::map<Node, std::shared_ptr<NodeNetwork>> networks_;  // Guarded by mutex_.
 };
 
 }  // namespace

@@ -1,20 +1,17 @@
 #include "load/driver/vm_network.h"
 
-#include <fcntl.h>
 #include <linux/if_ether.h>
 #include <linux/if_packet.h>
 #include <netinet/in.h>
-#include <sched.h>
 #include <sys/socket.h>
 
 #include <array>
 #include <fstream>
-#include <future>
 
 #include "base/status.h"
 #include "io/network_interface.h"
 #include "io/tun_device.h"
-#include "os/file.h"
+#include "os/network_namespace.h"
 #include "os/system_error.h"
 
 namespace shardnat::load {
@@ -29,12 +26,13 @@ constexpr int kMaxReadCount = 256;
 
 absl::StatusOr<std::unique_ptr<VmNetwork>> VmNetwork::Create(std::span<const uint32_t> vms) {
   std::unique_ptr<VmNetwork> network(new VmNetwork());
+  ASSIGN_OR_RETURN(network->namespace_, os::CreateNetworkNamespace());
   const auto create_devices = [&] {
-    RETURN_IF_ERROR(network->CreateNamespace());
+    RETURN_IF_ERROR(network->OpenSocket());
     for (const uint32_t vm : vms) RETURN_IF_ERROR(network->AddDevice(vm));
     return absl::OkStatus();
   };
-  RETURN_IF_ERROR(std::async(std::launch::async, create_devices).get());
+  RETURN_IF_ERROR(os::RunInNetworkNamespace(network->GetNamespacePath(), create_devices));
   return network;
 }
 
@@ -73,10 +71,7 @@ void VmNetwork::AddDropCounters(CounterMap& total) const {
   total["vm_socket_receive_buffer_full"] += statistics.tp_drops;
 }
 
-absl::Status VmNetwork::CreateNamespace() {
-  RETURN_IF_ERROR(
-      os::CheckSystemCall(unshare(CLONE_NEWNET), "cannot create a network namespace for the VMs"));
-  ASSIGN_OR_RETURN(namespace_, os::OpenFile("/proc/thread-self/ns/net", O_RDONLY));
+absl::Status VmNetwork::OpenSocket() {
   // Otherwise every device sends router solicitations. A kernel without IPv6 lacks the file.
   std::ofstream("/proc/sys/net/ipv6/conf/default/disable_ipv6") << 1;
   socket_ = os::FileDescriptor(

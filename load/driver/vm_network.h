@@ -39,7 +39,7 @@ class VmNetwork {
   VmNetwork() = default;
 
   // Moves the calling thread into the new namespace.
-  absl::Status CreateNamespace();
+  absl::Status OpenSocket();
   absl::Status AddDevice(uint32_t vm);
 
   os::FileDescriptor namespace_;

@@ -5,7 +5,7 @@
 
 #include <future>
 
-#include "os/file_descriptor.h"
+#include "os/file.h"
 #include "os/system_error.h"
 
 namespace shardnat::os {
@@ -23,6 +23,14 @@ absl::Status RunInNetworkNamespace(const std::string& path,
                       return function();
                     })
       .get();
+}
+
+absl::StatusOr<FileDescriptor> CreateNetworkNamespace() {
+  const auto create_namespace = []() -> absl::StatusOr<FileDescriptor> {
+    RETURN_IF_ERROR(CheckSystemCall(unshare(CLONE_NEWNET), "cannot create a network namespace"));
+    return OpenFile("/proc/thread-self/ns/net", O_RDONLY);
+  };
+  return std::async(std::launch::async, create_namespace).get();
 }
 
 }  // namespace shardnat::os

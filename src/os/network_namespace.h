@@ -3,7 +3,8 @@
 #include <functional>
 #include <string>
 
-#include "absl/status/status.h"
+#include "absl/status/statusor.h"
+#include "os/file_descriptor.h"
 
 namespace shardnat::os {
 
@@ -12,5 +13,8 @@ namespace shardnat::os {
 // Entering a namespace needs CAP_SYS_ADMIN.
 absl::Status RunInNetworkNamespace(const std::string& path,
                                    const std::function<absl::Status()>& function);
+
+// Returns a new namespace, which lasts while the descriptor is open or something uses it.
+absl::StatusOr<FileDescriptor> CreateNetworkNamespace();
 
 }  // namespace shardnat::os

@@ -50,13 +50,11 @@ def _start_cluster(cluster: Cluster, seed: int, fabric: str) -> None:
     }
     settings = {
         "failover.spread_buddies": generator.choice(["false", "false", "true"]),
-        "fast_path.xdp": generator.choice(["false", "true", "true", "true"]),
     }
     # With the smaller counts the whole cluster is nearly full, and many flows are referred.
     settings["ports.last"] = str(FIRST_PORT + generator.choice([512, 512, 192, 128]) - 1)
     if fabric == "bgp":
         del options["routers"]
-        settings["fast_path.xdp"] = "true"
     print(f"topology: {options | settings}")
     cluster.start(NODE_SETTINGS | settings, hosts=HOST_COUNT, tenants=len(TENANTS),
                   addresses_per_shard=4, **options)

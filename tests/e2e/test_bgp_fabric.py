@@ -4,14 +4,10 @@ import ipaddress
 import socket
 import time
 
-import pytest
-
-from harness.cluster import REPOSITORY, SERVER_ADDRESS, XDP_OPTIONS
+from harness.cluster import REPOSITORY, SERVER_ADDRESS
 from harness.downloads import compute_checksum, get_curl_command, serve_random_file
 from harness.traffic import find_slice, select_flows
 from harness.waiting import wait_until
-
-pytestmark = pytest.mark.skipif(bool(XDP_OPTIONS), reason="the BGP fabric requires XDP")
 
 
 def route_to_buddy(cluster, public_address):

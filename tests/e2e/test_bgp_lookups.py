@@ -5,13 +5,8 @@ import select
 import socket
 import time
 
-import pytest
-
-from harness.cluster import XDP_OPTIONS
 from harness.known_issues import check_promise, known_issue
 from harness.waiting import wait_until
-
-pytestmark = pytest.mark.skipif(bool(XDP_OPTIONS), reason="the BGP fabric requires XDP")
 
 
 def send_fragments(clients, timeout_s):

@@ -10,12 +10,10 @@ from pathlib import Path
 
 import pytest
 
-from harness.cluster import SERVER_ADDRESS, XDP_OPTIONS
+from harness.cluster import SERVER_ADDRESS
 from harness.known_issues import check_promise, known_issue
 from harness.traffic import find_slice, select_flows
 from harness.waiting import wait_until
-
-pytestmark = pytest.mark.skipif(bool(XDP_OPTIONS), reason="the BGP fabric requires XDP")
 
 
 def run_birdc(cluster, shard, command):

@@ -114,20 +114,17 @@ def test_routers_keep_sending_when_all_uplinks_seem_down(cluster, border, traffi
     traffic.open_flows(16)
 
 
-@pytest.mark.parametrize("router_settings", [{"fast_path.xdp": "true"}, {"fast_path.xdp": "false"}])
 def test_stopping_router_withdraws_its_routes_and_loses_nothing(cluster, border, traffic):
     for router in BOTH_ROUTERS:
         # As docs/operations.md says.
-        wait_until(lambda: all(row["kind"] == "xdp_off"
-                               for row in cluster.get_status()["problems"]),
+        wait_until(lambda: not cluster.get_status()["problems"],
                    f"status lists no problem before {router} restarts")
         cluster.stop_node(router)
         cluster.start_node(router)
     traffic.audit_flows(allow_loss=False)
 
 
-@pytest.mark.parametrize("router_settings",
-                         [{"router:uplink.route_propagation": "3s", "fast_path.xdp": "false"}])
+@pytest.mark.parametrize("router_settings", [{"router:uplink.route_propagation": "3s"}])
 def test_stopping_router_forwards_until_a_slow_upstream_has_reacted(cluster, border, traffic):
     def change_static_routes(action):
         commands = [f"route {action} {prefix} via {border.addresses['router-0']}\n"
@@ -145,7 +142,6 @@ def test_stopping_router_forwards_until_a_slow_upstream_has_reacted(cluster, bor
     traffic.audit_flows(allow_loss=False)
 
 
-@pytest.mark.parametrize("router_settings", [{"fast_path.xdp": "true"}])
 def test_xdp_forwards_replies_from_the_uplink_and_drops_tunnel_datagrams(cluster, border):
     def sum_router_values(group, name):
         return sum(router[group][name] for router in cluster.get_status()["routers"])

@@ -20,14 +20,9 @@ CONNECT_INTERVAL_S = 0.004
 VICTIM = "shard-0"
 
 
-@pytest.fixture(params=["xdp", "no_xdp"])
-def uses_xdp(request):
-    return request.param == "xdp"
-
-
 @pytest.fixture
-def cluster(start_cluster, uses_xdp):
-    return start_cluster(shards=3, settings={"fast_path.xdp": str(uses_xdp).lower()})
+def cluster(start_cluster):
+    return start_cluster(shards=3)
 
 
 def open_flows_until(traffic, stop_event):
@@ -54,9 +49,9 @@ def stop_idle_process(pid):
         time.sleep(0.001)
 
 
-def test_clients_reach_servers(cluster, traffic, uses_xdp, tmp_path):
+def test_clients_reach_servers(cluster, traffic, tmp_path):
     for node in ("shard-0", "router-0"):
-        assert ("prog/xdp" in cluster.run_in(node, "ip", "link", "show", "eth0").stdout) == uses_xdp
+        assert "prog/xdp" in cluster.run_in(node, "ip", "link", "show", "eth0").stdout
     for vm in cluster.get_vm_names():
         assert " 1 received" in cluster.run_in(vm, "ping", "-nc1", SERVER_ADDRESS).stdout
     traffic.open_flows(96, MESSAGE_INTERVAL_S * 5)
@@ -130,7 +125,6 @@ def test_resumed_shard_sends_no_old_packet(cluster):
         server.recv(100)
 
 
-@pytest.mark.parametrize("uses_xdp", [True])
 def test_trace_names_blocked_destinations_and_missing_vms(cluster):
     def trace_flow(tenant=1, inside_address="10.0.0.2", remote_address=SERVER_ADDRESS):
         trace = cluster.run_json("trace", "--tenant", tenant, "icmp", inside_address,

@@ -7,7 +7,7 @@ import struct
 
 import pytest
 
-from harness.cluster import SERVER_ADDRESS, XDP_OPTIONS
+from harness.cluster import SERVER_ADDRESS
 from harness.raw_packets import build_udp_fragments
 from harness.traffic import find_slice
 from harness.waiting import wait_until
@@ -96,7 +96,6 @@ def test_reply_without_checksum_is_joined_only_while_its_addresses_have_one_flow
     assert flow.receive_replies() <= {flow.payload}
 
 
-@pytest.mark.skipif(bool(XDP_OPTIONS), reason="without XDP, the router's kernel splits the reply")
 def test_whole_reply_without_checksum_over_the_tunnel_mtu_is_not_ambiguous(cluster):
     flow, _ = open_flows_with_one_address_pair(cluster)
     flow.server.setsockopt(socket.SOL_SOCKET, SO_NO_CHECK, 1)
@@ -105,7 +104,6 @@ def test_whole_reply_without_checksum_over_the_tunnel_mtu_is_not_ambiguous(clust
     assert flow.client.recv(65536) == flow.payload[:1452]
 
 
-@pytest.mark.skipif(bool(XDP_OPTIONS), reason="the BGP fabric requires XDP")
 def test_replies_with_ip_id_zero_are_fragmented_with_distinct_ids(start_cluster):
     cluster = start_cluster(fabric="bgp", shards=2, hosts=1, tenants=1)
     flow = UdpFlow(cluster, "vm-1-0")

@@ -19,7 +19,7 @@ MAX_PAYLOAD_SIZE = 1500 - 28
 
 @pytest.fixture
 def cluster(start_cluster):
-    return start_cluster(shards=2, hosts=1, tenants=1, settings={"fast_path.xdp": "false"})
+    return start_cluster(shards=2, hosts=1, tenants=1)
 
 
 @pytest.fixture
@@ -28,12 +28,13 @@ def echo_address(cluster):
     return cluster.describe_node("shard-0")["address"]
 
 
-def attach_echo_program(cluster):
+def attach_echo_program(cluster, node="shard-0"):
+    """Replaces the node's program with one that passes all other frames to the kernel."""
     source = Path(__file__).parent / "harness/udp_echo.bpf.c"
     program = cluster.state_directory.parent / "udp_echo.o"
     run_command("clang", "-O2", "-target", "bpf", f"-I/usr/include/{platform.machine()}-linux-gnu",
                 "-c", source, "-o", program)
-    cluster.run_in("shard-0", "ip", "-force", "link", "set", "eth0", "xdpdrv",
+    cluster.run_in(node, "ip", "-force", "link", "set", "eth0", "xdpdrv",
                    "object", program, "section", "xdp")
 
 
@@ -98,7 +99,7 @@ def test_kill_leaves_the_xdp_program_and_crash_leaves_nothing(cluster, echo_addr
     cluster.run("cluster", "kill", "shard-0")
     assert is_echoed(cluster, "host-0", echo_address)
     cluster.start_node("shard-0")
-    attach_echo_program(cluster)  # A shard without XDP may remove a program when it starts.
+    attach_echo_program(cluster)  # The shard has replaced it.
     guest = cluster.spawn_in("shard-0", "sh", "-c", "echo; sleep 600", stdout=subprocess.PIPE)
     guest.stdout.readline()
 

@@ -4,7 +4,7 @@ import json
 import urllib.parse
 import urllib.request
 
-from harness.cluster import REPOSITORY, SERVER_ADDRESS, XDP_OPTIONS, run_command
+from harness.cluster import REPOSITORY, SERVER_ADDRESS, run_command
 from harness.waiting import wait_until
 
 MONITORING_DIRECTORY = REPOSITORY / "deploy/monitoring"
@@ -58,7 +58,7 @@ def test_port_alert_fires_before_first_refusal(start_cluster, start_traffic, tmp
                            wait=wait)
 
     def list_firing_alerts():
-        rows = run_query('ALERTS{alertstate="firing",alertname!="ShardnatXdpOff"}')
+        rows = run_query('ALERTS{alertstate="firing"}')
         return {row["metric"]["alertname"] for row in rows}
 
     open_flows(150)
@@ -85,7 +85,7 @@ def test_metrics_are_valid_and_feed_every_grafana_panel(cluster, tmp_path):
 
     run_query = start_prometheus(cluster, tmp_path)
     assert len(run_query('shardnat_events_total{event="flow_log_records_lost"} == 0')) == 4
-    assert len(run_query(f"shardnat_xdp_enabled == {int(not XDP_OPTIONS)}")) == 6
+    assert len(run_query("shardnat_xdp_enabled == 1")) == 6
     assert len(run_query("shardnat_shard_uplink_up == 1")) == 4
     dashboard = json.loads((MONITORING_DIRECTORY / "grafana-dashboard.json").read_text())
     for panel in dashboard["panels"]:

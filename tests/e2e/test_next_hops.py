@@ -8,11 +8,10 @@ import time
 
 import pytest
 
-from harness.cluster import SERVER_ADDRESS, XDP_OPTIONS
+from harness.cluster import SERVER_ADDRESS
 from test_fast_path import stop_idle_process
 
 
-@pytest.mark.skipif(bool(XDP_OPTIONS), reason="only XDP has a table of next hops")
 @pytest.mark.parametrize("fabric", ["router", "bgp"])
 def test_first_delivery_to_a_host_needs_no_worker(start_cluster, fabric):
     """Otherwise all replies go through a worker's queue after a failback, and can overflow it."""

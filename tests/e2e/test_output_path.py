@@ -5,7 +5,6 @@ import time
 
 import pytest
 
-from harness.cluster import XDP_OPTIONS
 from harness.traffic import select_flows
 from harness.waiting import wait_until
 
@@ -52,7 +51,6 @@ def test_flows_resume_during_a_one_way_cut(cluster, traffic, peers, kind, avoide
     traffic.audit_flows(allow_loss=False)
 
 
-@pytest.mark.skipif(bool(XDP_OPTIONS), reason="only XDP varies the source ports of deliveries")
 def test_flows_resume_while_an_ecmp_path_to_a_host_is_cut(cluster, traffic):
     open_flows(cluster, traffic)
     # The path of the workers' own ports stays intact.

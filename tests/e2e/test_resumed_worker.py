@@ -10,9 +10,7 @@ import struct
 import time
 from pathlib import Path
 
-import pytest
-
-from harness.cluster import SERVER_ADDRESS, XDP_OPTIONS
+from harness.cluster import SERVER_ADDRESS
 from harness.waiting import wait_until
 
 F_SETOWN_EX = 15
@@ -35,7 +33,6 @@ def receive_datagrams(receiver, idle_timeout_s):
     return datagrams
 
 
-@pytest.mark.skipif(bool(XDP_OPTIONS), reason="only XDP has a queue to the worker")
 def test_packet_from_a_long_pause_is_not_sent_after_it(start_cluster):
     cluster = start_cluster(shards=2, hosts=1, tenants=1, routers=1)
     server = cluster.create_socket("internet", socket.SOCK_DGRAM)

@@ -5,11 +5,10 @@ import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from harness.border_router import BORDER, BorderRouter
 from harness.cluster import SERVER_ADDRESS
 from harness.waiting import wait_until
+from test_local_network import attach_echo_program
 
 IP_MTU_DISCOVER = 10
 IP_PMTUDISC_DONT = 0
@@ -67,7 +66,8 @@ def test_new_routes_count_only_after_they_have_propagated(start_cluster):
 
 
 def test_tun_uplink_carries_traffic_and_its_routes_end_with_the_router(start_cluster):
-    cluster = start_cluster(shards=2, routers=1, hosts=1, settings={"fast_path.xdp": "false"})
+    cluster = start_cluster(shards=2, routers=1, hosts=1)
+    attach_echo_program(cluster, "router-0")
     transfer_both_ways(cluster, 8000)
     assert count_packets_forwarded_by_kernel(cluster) > 0
     border = BorderRouter(cluster)
@@ -76,10 +76,11 @@ def test_tun_uplink_carries_traffic_and_its_routes_end_with_the_router(start_clu
 
 
 def test_reply_that_outlives_its_route_causes_no_icmp_error(start_cluster):
-    cluster = start_cluster(shards=2, routers=1, hosts=1, settings={"fast_path.xdp": "false"})
+    cluster = start_cluster(shards=2, routers=1, hosts=1)
     border = BorderRouter(cluster)
     cluster.run_in(BORDER, "ip", "route", "add", "198.18.0.1", "via", border.addresses["router-0"])
     cluster.run("cluster", "kill", "router-0")
+    cluster.run_in("router-0", "ip", "link", "set", "eth0", "xdp", "off")
     for has_default_route in (True, False):
         if not has_default_route:
             border.run_birdc("router-0", "disable", "upstream")
@@ -97,7 +98,7 @@ def test_false_alarm_of_bfd_on_all_routers_withdraws_no_route(start_cluster):
 
 
 def test_paused_router_is_only_a_last_resort(start_cluster):
-    cluster = start_cluster(shards=2, hosts=1, settings={"fast_path.xdp": "true"})
+    cluster = start_cluster(shards=2, hosts=1)
     border = BorderRouter(cluster)
     cluster.pause_node("router-0")
     border.wait_for_next_hops(["router-1"], timeout_s=3)
@@ -108,9 +109,8 @@ def test_paused_router_is_only_a_last_resort(start_cluster):
     border.wait_for_next_hops(["router-0"])
 
 
-@pytest.mark.parametrize("uses_xdp", ["true", "false"])
-def test_reply_over_the_tunnel_mtu_is_fragmented_or_refused(start_cluster, uses_xdp):
-    cluster = start_cluster(shards=2, hosts=1, tenants=1, settings={"fast_path.xdp": uses_xdp})
+def test_reply_over_the_tunnel_mtu_is_fragmented_or_refused(start_cluster):
+    cluster = start_cluster(shards=2, hosts=1, tenants=1)
     reply = b"x" * TUNNEL_MTU
     with (cluster.create_socket("internet", socket.SOCK_DGRAM) as server,
           cluster.create_socket("vm-1-0", socket.SOCK_DGRAM) as client):
@@ -127,9 +127,8 @@ def test_reply_over_the_tunnel_mtu_is_fragmented_or_refused(start_cluster, uses_
         wait_until(lambda: f"mtu {TUNNEL_MTU}" in cluster.run_in(
             "internet", "ip", "route", "get", public_endpoint[0]).stdout,
             "the server learns the path MTU")
-        # Without XDP the kernel sends the error, because the uplink device has the tunnel's MTU.
         assert sum(router["drops"]["packet_too_big"]
-                   for router in cluster.get_status()["routers"]) == int(uses_xdp == "true")
+                   for router in cluster.get_status()["routers"]) == 1
         server.sendto(reply, public_endpoint)
         assert client.recv(2000) == reply
 
@@ -176,7 +175,7 @@ def test_bulk_stream_is_intact_after_a_crash_of_each_shard(start_cluster):
 
 
 def test_xdp_bypasses_the_kernel_and_the_worker_after_a_restart(start_cluster):
-    cluster = start_cluster(shards=2, routers=1, hosts=1, settings={"fast_path.xdp": "true"})
+    cluster = start_cluster(shards=2, routers=1, hosts=1)
     transfer_both_ways(cluster, 8000)
     cluster.crash_node("router-0")
     cluster.start_node("router-0")

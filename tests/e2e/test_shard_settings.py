@@ -15,8 +15,7 @@ SERVER = (SERVER_ADDRESS, 4100)
 
 @pytest.fixture
 def cluster(start_cluster):
-    return start_cluster(shards=len(SHARDS), hosts=1, tenants=1,
-                         settings={"fast_path.xdp": "true"})
+    return start_cluster(shards=len(SHARDS), hosts=1, tenants=1)
 
 
 def edit_config(cluster, node, edit):
@@ -74,14 +73,3 @@ def test_addresses_that_the_machine_gains_are_blocked(cluster):
     assert is_blocked("198.51.100.1")
     change_address("delete")
     wait_until(lambda: not is_blocked("198.51.100.1"), "the address is no longer blocked", 5)
-
-
-def test_restart_without_xdp_removes_the_previous_program(cluster):
-    def has_program():
-        return "prog/xdp" in cluster.run_in("shard-0", "ip", "link", "show", "eth0").stdout
-
-    cluster.run("cluster", "kill", "shard-0")
-    assert has_program()
-    cluster.run("cluster", "start", "shard-0", "--set=fast_path.xdp=false")
-    assert not has_program()
-    cluster.wait_until_healthy()

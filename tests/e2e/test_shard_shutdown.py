@@ -46,7 +46,7 @@ def test_simultaneous_restart_of_the_only_two_shards_loses_no_session(start_clus
 
 
 def test_replaced_process_exits_when_it_resumes(start_cluster, start_traffic, tmp_path):
-    cluster = start_cluster(shards=3, settings={"fast_path.xdp": "false"})
+    cluster = start_cluster(shards=3)
     traffic = start_traffic(cluster)
     traffic.open_flows(60)
     node = cluster.describe_node("shard-0")
@@ -54,7 +54,7 @@ def test_replaced_process_exits_when_it_resumes(start_cluster, start_traffic, tm
     cluster.wait_until_healthy(without=["shard-0"])
     settings = {"listen": f"{node['address']}:7600", "admin.listen": f"{node['address']}:7599",
                 "admin.socket": tmp_path / "admin.sock", "flow_log.directory": tmp_path / "flows",
-                "fast_path.xdp": "false", "fast_path.session_capacity": 65536}
+                "fast_path.session_capacity": 65536}
     cluster.spawn_in("shard-0", BINARY, "shard", "run", "--config", node["config_file"],
                      *(f"--set={key}={value}" for key, value in settings.items()),
                      start_new_session=True,

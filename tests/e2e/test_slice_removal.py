@@ -3,13 +3,8 @@
 import sys
 from pathlib import Path
 
-import pytest
-
-from harness.cluster import XDP_OPTIONS
 from harness.traffic import select_flows
 from harness.waiting import wait_until
-
-pytestmark = pytest.mark.skipif(bool(XDP_OPTIONS), reason="the BGP fabric requires XDP")
 
 SHORT_QUARANTINE = {"failover.lease": "2s", "timeouts.port_quarantine": "4s",
                     "timeouts.port_quarantine_same_remote": "4s"}

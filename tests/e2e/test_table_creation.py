@@ -4,9 +4,6 @@ import contextlib
 import re
 from pathlib import Path
 
-import pytest
-
-from harness.cluster import XDP_OPTIONS
 from harness.known_issues import check_promise, known_issue
 
 # At 2 s for each GiB, more takes longer than the 5 ms after which a router avoids a shard.
@@ -22,7 +19,6 @@ def list_array_sizes(pid):
                 yield int(fields["value_size"]) * int(fields["max_entries"])
 
 
-@pytest.mark.skipif(bool(XDP_OPTIONS), reason="the test requires XDP")
 @known_issue("each table is one BPF array, which some kernels zero without preemption")
 def test_node_creates_no_array_that_can_block_a_cpu(start_cluster):
     """Checks the cause. The stall depends on the kernel, and would disturb concurrent tests."""

@@ -1,19 +1,17 @@
-"""Tunnel datagrams that arrive on `uplink.interface` and pass the XDP program, if there is one."""
+"""Tunnel datagrams that arrive on `uplink.interface` and pass the XDP program."""
 
 import socket
 
 import pytest
 
-from harness.cluster import XDP_OPTIONS
 from harness.waiting import wait_until
 
 # The type is that of a tunneled reply. The datagram is fragmented, so XDP leaves it to the kernel.
 DATAGRAM = bytes([0x81, 2]) + bytes(2000)
 
 
-@pytest.mark.parametrize("uses_xdp", ["false"] if XDP_OPTIONS else ["false", "true"])
 @pytest.mark.parametrize(("node", "port"), [("shard-0", 7400), ("router-0", 7401)])
-def test_worker_reads_no_datagram_from_the_uplink(start_cluster, node, port, uses_xdp):
+def test_worker_reads_no_datagram_from_the_uplink(start_cluster, node, port):
     cluster = start_cluster(shards=2, hosts=1)
     cluster.stop_node(node)
     cluster.run_in(node, "ip", "link", "add", "uplink0", "type", "veth", "peer", "peer0",
@@ -22,8 +20,7 @@ def test_worker_reads_no_datagram_from_the_uplink(start_cluster, node, port, use
                                   ("host-0", "peer0", "192.0.2.2/30")]:
         cluster.run_in(name, "ip", "address", "add", address, "dev", device)
         cluster.run_in(name, "ip", "link", "set", device, "up")
-    cluster.run("cluster", "start", node, "--set=uplink.interface=uplink0",
-                f"--set=fast_path.xdp={uses_xdp}")
+    cluster.run("cluster", "start", node, "--set=uplink.interface=uplink0")
 
     def count_drops():
         drops = cluster.get_node_status(node)["drops"]

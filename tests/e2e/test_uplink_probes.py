@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from harness.cluster import SERVER_ADDRESS, XDP_OPTIONS, run_command
+from harness.cluster import SERVER_ADDRESS, run_command
 from harness.known_issues import check_promise, known_issue
 from harness.traffic import find_slice
 from harness.waiting import wait_until
@@ -143,7 +143,6 @@ def test_router_reports_the_failure_of_its_routing_daemon(cluster, signal_number
         wait_for_uplink(cluster, "router-0")
 
 
-@pytest.mark.skipif(bool(XDP_OPTIONS), reason="the BGP fabric requires XDP")
 def test_shard_without_a_bgp_session_hands_over(start_cluster, start_traffic):
     cluster = start_cluster(shards=3, hosts=1, tenants=1, fabric="bgp")
     traffic = start_traffic(cluster)
@@ -155,7 +154,6 @@ def test_shard_without_a_bgp_session_hands_over(start_cluster, start_traffic):
     traffic.audit_flows()
 
 
-@pytest.mark.skipif(bool(XDP_OPTIONS), reason="the BGP fabric requires XDP")
 def test_hang_of_the_border_routers_daemon_moves_no_slice(start_cluster):
     cluster = start_cluster(shards=4, hosts=1, tenants=1, fabric="bgp")
     shards = [f"shard-{index}" for index in range(4)]
@@ -187,7 +185,6 @@ def test_hang_of_the_border_routers_daemon_moves_no_slice(start_cluster):
 
 
 @known_issue("a lost BGP session counts only after 10 s")
-@pytest.mark.skipif(bool(XDP_OPTIONS), reason="the BGP fabric requires XDP")
 def test_slice_leaves_two_replicas_without_bgp_sessions(start_cluster):
     cluster = start_cluster(shards=4, hosts=1, tenants=1, fabric="bgp")
     row = cluster.wait_until_healthy()["slices"][0]
@@ -218,7 +215,6 @@ def test_shard_is_evacuated_to_shards_that_lose_pings(start_cluster):
     cluster.run("shard", "evacuate", "shard-0", "--wait", "--timeout=5s")
 
 
-@pytest.mark.skipif(bool(XDP_OPTIONS), reason="the BGP fabric requires XDP")
 def test_buddy_outranks_an_owner_without_an_uplink_while_etcd_is_down(start_cluster, start_traffic):
     cluster = start_cluster(fabric="bgp", shards=2, hosts=1, tenants=1)
     marker, = start_traffic(cluster).open_flows(1, vms=["vm-1-0"], server_address=SERVER_ADDRESS)
@@ -240,7 +236,6 @@ def test_buddy_outranks_an_owner_without_an_uplink_while_etcd_is_down(start_clus
     cluster.run_in("vm-1-0", "ping", "-nc1", "-W3", "-s2000", SERVER_ADDRESS)
 
 
-@pytest.mark.skipif(bool(XDP_OPTIONS), reason="the BGP fabric requires XDP")
 def test_routes_of_a_paused_or_dead_process_do_not_win_without_etcd(start_cluster, start_traffic):
     cluster = start_cluster(fabric="bgp", shards=2, hosts=1, tenants=1)
     marker, = start_traffic(cluster).open_flows(1, vms=["vm-1-0"], server_address=SERVER_ADDRESS)

@@ -1,14 +1,12 @@
-"""An XDP program that is attached although it must not be, or the reverse."""
+"""XDP programs on devices without a driver mode, and ones that were removed or replaced."""
 
 import json
 
 import pytest
 
-from harness.cluster import BINARY, XDP_OPTIONS
+from harness.downloads import compute_checksum, get_curl_command, serve_random_file
 from harness.waiting import wait_until
 from test_local_network import attach_echo_program
-
-pytestmark = pytest.mark.skipif(bool(XDP_OPTIONS), reason="the tests require XDP")
 
 SHARD = "shard-0"
 PROBE_TYPE = 6  # tunnel::Type::kProbe.
@@ -19,31 +17,45 @@ def get_program_id(cluster, node):
     return link.get("xdp", {}).get("prog", {}).get("id")
 
 
-def test_shard_without_cap_sys_admin_removes_the_previous_program(start_cluster, start_traffic):
-    cluster = start_cluster(shards=3, hosts=1, tenants=1, settings={"failover.hold_down": "500ms"})
-    config_file = cluster.describe_node(SHARD)["config_file"]
-    cluster.stop_node(SHARD)
-    assert get_program_id(cluster, SHARD)
-    cluster.spawn_in(SHARD, "setpriv", "--bounding-set=-sys_admin", "--inh-caps=-sys_admin", BINARY,
-                     "shard", "run", "--config", config_file, "--set=fast_path.xdp=false",
-                     start_new_session=True)
-    wait_until(lambda: get_program_id(cluster, SHARD) is None, "the program is detached", 10)
-    cluster.wait_for_failback(SHARD)
+def replace_veth_with_macvlan(cluster, node):
+    """A macvlan device has no XDP of its own."""
+    def run_ip(*arguments):
+        return cluster.run_in(node, "ip", "-4", *arguments).stdout
+
+    address = json.loads(run_ip("-json", "address", "show", "eth0"))[0]["addr_info"][0]
+    commands = ["address flush eth0", "link set eth0 down", "link set eth0 name lower up",
+                "link add eth0 link lower up type macvlan mode passthru",
+                f"address add {address['local']}/{address['prefixlen']} dev eth0",
+                *(f"neighbor replace {row['dst']} lladdr {row['lladdr']} dev eth0"
+                  for row in json.loads(run_ip("-json", "neighbor", "show", "nud", "permanent"))),
+                *(f"route replace {line}" for line in run_ip("route", "show").splitlines())]
+    attach_echo_program(cluster, node)  # The veth device then takes XDP frames without GRO.
+    cluster.run_in(node, "ethtool", "-K", "eth0", "gro", "off")
+    cluster.run_in(node, "ip", "-batch", "-", input="\n".join(commands))
+
+
+def test_shards_run_in_generic_mode_on_a_device_without_xdp(start_cluster, start_traffic, tmp_path):
+    cluster = start_cluster(shards=2, hosts=1, tenants=1, settings={"failover.hold_down": "500ms"})
+    for shard in (SHARD, "shard-1"):
+        cluster.stop_node(shard)
+        replace_veth_with_macvlan(cluster, shard)
+        cluster.start_node(shard)
+        assert "xdpgeneric" in cluster.run_in(shard, "ip", "link", "show", "eth0").stdout
+        cluster.wait_for_failback(shard)
     traffic = start_traffic(cluster)
     traffic.open_flows(48)
-    traffic.audit_flows()
+    url = serve_random_file(cluster, tmp_path / "original", 8 << 20)
+    cluster.run_in("vm-1-0", *get_curl_command(url, tmp_path / "copy"))
+    assert compute_checksum(tmp_path / "copy") == compute_checksum(tmp_path / "original")
 
-
-def test_router_without_xdp_removes_the_previous_program(start_cluster):
-    cluster = start_cluster(shards=2, hosts=1, tenants=1)
-    cluster.run("cluster", "kill", "router-0")
-    assert get_program_id(cluster, "router-0")
-    cluster.run("cluster", "start", "router-0", "--set=fast_path.xdp=false")
-    assert get_program_id(cluster, "router-0") is None
+    for shard in (SHARD, "shard-1"):
+        cluster.pause_node(shard)
+    traffic.audit_flows([flow for flow in traffic.flows if flow.protocol == "udp"])
 
 
 def test_shard_that_no_router_reaches_gives_up_its_slices(start_cluster):
-    cluster = start_cluster(shards=3, hosts=1, tenants=1, settings={"fast_path.xdp": "false"})
+    cluster = start_cluster(shards=3, hosts=1, tenants=1)
+    attach_echo_program(cluster)  # The firewall sees nothing that the shard's own program takes.
     # The first byte of a tunnel datagram is the version, and the second its type.
     cluster.run_in(SHARD, "nft", "--file", "-", input=f"""
         table ip test {{ chain input {{ type filter hook input priority 0;

@@ -14,7 +14,7 @@ from harness.waiting import wait_until
 REPOSITORY = Path(__file__).resolve().parents[3]
 BINARY = Path(os.environ.get("SHARDNAT_BINARY", REPOSITORY / "build/release/bin/shardnat"))
 SERVER_ADDRESS = "203.0.113.10"
-XDP_OPTIONS = ["--set=fast_path.xdp=false"] if "SHARDNAT_TEST_WITHOUT_XDP" in os.environ else []
+XDP_OPTIONS: list[str] = []
 # The kernel zeroes a BPF array without preemption. At the default sizes that can block a virtual
 # CPU for over 1 s whenever a node starts, and with it the other nodes and the clients of the test.
 SMALL_TABLE_SETTINGS = {"fast_path.session_capacity": 65536, "fast_path.vm_capacity": 16384,
@@ -56,7 +56,7 @@ class Cluster:
     def start(self, settings: Optional[Mapping[str, object]] = None, **options: object) -> None:
         """Runs `cluster up`. For example, map_delay="10s" stands for --map-delay=10s."""
         self.description = self.run_json(
-            "cluster", "up", *XDP_OPTIONS,
+            "cluster", "up",
             *(f"--{name.replace('_', '-')}={value}" for name, value in options.items()),
             *(f"--set={key}={value}" for key, value in (settings or {}).items()))
 

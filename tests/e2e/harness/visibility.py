@@ -79,7 +79,7 @@ class Observer:
     def assert_recovery(self, timeout_s: float = 30.0) -> None:
         """Waits until no problem is listed that the fault's end cures, and new flows connect."""
         def has_recovered() -> bool:
-            return all(problem["kind"] in ("slice_closed", "xdp_off")
+            return all(problem["kind"] == "slice_closed"
                        for problem in self._cluster.get_status()["problems"])
 
         wait_until(has_recovered, "status lists no problem", timeout_s, _POLL_INTERVAL_S)
