@@ -59,7 +59,8 @@ void DeliveryChecker::CheckDeliveries(uint64_t replayed_syn_count) {
     if (deadline > world_.now()) return;
     const bool has_session = deadline < packet.flow_end_time;
     if (!has_session && !packet.can_open_session) continue;
-    if (packet.flow->is_lost || IsExcused(packet, !has_session)) continue;
+    if (packet.flow->is_lost || packet.IsLostAtFailure() || IsExcused(packet, !has_session))
+      continue;
     ++checked_count;
     if (packet.delivery_time <= deadline) continue;
     if (replayed_syn_count > 0 && IsUndeliveredRedundantSyn(packet)) {

@@ -63,6 +63,11 @@ struct SentPacket {
   Time send_time;
   Time flow_end_time;  // Flow::GetEndTime() just before the packet was sent.
   Time delivery_time = kNever;
+  // A failure has stranded the original, and a copy must not replace it: it is a SYN, or a VM's
+  // datagram from the start of its session. See fastpath/copy_rules.h.
+  bool needs_retry = false;
+
+  bool IsLostAtFailure() const { return needs_retry && delivery_time == kNever; }
 
   // Whether `source` was the flow's endpoint at `send_time`, and expired while this was in transit.
   bool UsesExpiredEndpoint(Endpoint source) const {

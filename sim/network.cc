@@ -174,6 +174,9 @@ void Network::SendMessage(const Message& message, Scheduler::Task delivery) {
                               rule.queue_end_time);
     }
   }
+  if (send_observer_ && message.channel == Channel::kDatagram) {
+    send_observer_(message, transit.is_lost || holding_rule != nullptr);
+  }
   if (transit.is_lost) return;
   if (holding_rule != nullptr) {
     holding_rule->held_deliveries.push_back(std::move(delivery));

@@ -56,6 +56,7 @@ class Network {
   using Buffer = std::vector<uint8_t>;
   using Receiver = std::function<void(Endpoint source, Buffer datagram)>;
   using ArrivalObserver = std::function<void(Node node, MutableBytes datagram, Duration delay)>;
+  using SendObserver = std::function<void(const Message& message, bool is_lost)>;
 
   // `baseline` applies to every message.
   Network(World& world, const Impairment& baseline) : world_(world), baseline_(baseline) {}
@@ -88,6 +89,8 @@ class Network {
                     Duration send_delay = 0s);
   // `observer` gets each datagram on arrival, with its delay including `send_delay`.
   void SetArrivalObserver(ArrivalObserver observer) { arrival_observer_ = std::move(observer); }
+  // `observer` gets each datagram when it is sent. One that a rule holds counts as lost.
+  void SetSendObserver(SendObserver observer) { send_observer_ = std::move(observer); }
   // For a plain packet between a node and kUpstream, the border router. Only the loss of a rule
   // that names kUpstream applies, because nothing beyond the gateway may delay a packet for long.
   // A packet that such a rule would hold, or delay for over `max_delay`, is lost instead.
@@ -115,6 +118,7 @@ class Network {
   World& world_;
   Impairment baseline_;
   ArrivalObserver arrival_observer_;
+  SendObserver send_observer_;
   std::map<RuleId, Rule> rules_;
   uint64_t next_rule_number_ = 0;
   absl::flat_hash_map<Endpoint, std::unique_ptr<Socket>> sockets_;

@@ -25,6 +25,7 @@ Simulation::Simulation(const Options& options)
       replica_checker_(*this, cluster_, traffic_) {
   network_.SetArrivalObserver(
       std::bind_front(&TransitChecker::RecordDatagram, &cluster_.transit_checker()));
+  network_.SetSendObserver(std::bind_front(&StrandedPackets::RecordDatagram, &stranded_packets_));
   traffic_.SetAdmissionHandler([this](const Flow& flow) { replica_checker_.CheckFlow(flow); });
   for (int index = 0; index < options.router_count; ++index) {
     cluster_.StartNode(Node::Router(index));

@@ -3,6 +3,7 @@
 #include "sim/administrator.h"
 #include "sim/cluster.h"
 #include "sim/replica_checker.h"
+#include "sim/stranded_packets.h"
 #include "sim/traffic.h"
 
 namespace shardnat::sim {
@@ -55,6 +56,7 @@ class Simulation : public World {
   SafetyChecker safety_checker_;
   Traffic traffic_;
   ReplicaChecker replica_checker_;
+  StrandedPackets stranded_packets_{network_, cluster_, traffic_};
   std::vector<Vm> initial_vms_;
 };
 

@@ -3,6 +3,7 @@
 #include "sim/traffic.h"
 
 #include "base/check.h"
+#include "fastpath/copy_rules.h"
 
 namespace shardnat::sim {
 namespace {
@@ -71,6 +72,32 @@ void Traffic::LoseFlows(Ipv4Prefix prefix) {
     if (!flow.public_endpoint || !prefix.Contains(flow.public_endpoint->address)) continue;
     flow.is_lost = true;
     AbandonFlow(flow);
+  }
+}
+
+void Traffic::RecordStrandedPacket(PacketId id) {
+  // The buddy learns of a commit within a heartbeat interval or two.
+  constexpr Duration kSessionStartDuration = Duration(fastpath::kCopyCommitMarginNs) + 30ms;
+  if (id >= packets_.size()) return;  // A test has built it.
+  SentPacket& packet = packets_[id];
+  const Flow& flow = *packet.flow;
+  packet.needs_retry |=
+      packet.can_open_session &&
+      (flow.key.protocol == Protocol::kTcp || packet.send_time >= packet.flow_end_time ||
+       packet.send_time - kSessionStartDuration < flow.admission_time);
+}
+
+int Traffic::CountPacketsLostAtFailures() const {
+  return static_cast<int>(std::ranges::count_if(packets_, &SentPacket::IsLostAtFailure));
+}
+
+void Traffic::RetransmitLostSyns() {
+  for (size_t id = 0, count = packets_.size(); id < count; ++id) {
+    const Flow& flow = *packets_[id].flow;
+    if (packets_[id].IsLostAtFailure() && flow.key.protocol == Protocol::kTcp &&
+        !flow.is_established) {
+      SendPacket(flow, Side::kVm);
+    }
   }
 }
 

@@ -83,6 +83,13 @@ class Traffic {
     admission_handler_ = std::move(handler);
   }
 
+  // See StrandedPackets.
+  void RecordStrandedPacket(PacketId id);
+  // Those with SentPacket::IsLostAtFailure().
+  int CountPacketsLostAtFailures() const;
+  // Repeats each such SYN once, as its VM does after a second.
+  void RetransmitLostSyns();
+
   // Takes a packet from the gateway for `vm` or, if that is empty, for a server.
   void ReceivePacket(std::optional<VmId> vm, Bytes bytes);
 

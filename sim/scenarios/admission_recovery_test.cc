@@ -23,10 +23,7 @@ TEST(AdmissionRecoveryTest, WaitingFlowsDoNotWaitForPacedQuotaReports) {
   sim.network().RemoveRule(cut);
   sim.RunFor(1s);
 
-  const auto is_late = [&](const Flow& flow) {
-    return flow.admission_time > flow.start_time + kTimeWithoutBuddy + 150ms;
-  };
-  EXPECT_EQ(std::ranges::count_if(sim.traffic().flows(), is_late), 0);
+  EXPECT_LE(sim.GetMaxPacketDelay(0), kTimeWithoutBuddy + 150ms);
 }
 
 }  // namespace

@@ -79,8 +79,9 @@ TEST(BuddyCopyTest, RelayedPacketSurvivesACutShorterThanTheLinkTimeout) {
   const Flow& fast_flow = sim.ConnectFlow(sim.MakeFlowSpec(packet::Protocol::kUdp));
   sim.RunFor(100ms);
   sim.CutLinks({kShardA}, {kAllRouters, kAllShards});
-  ASSERT_TRUE(sim.ProbeFlow(fast_flow, Side::kVm, 20ms));  // The host's router leaves the owner.
-  sim.traffic().SendPacket(flow, Side::kVm);
+  for (const Side side : {Side::kVm, Side::kServer}) sim.traffic().SendPacket(fast_flow, side);
+  sim.RunFor(10ms);  // The routers leave the owner.
+  sim.traffic().SendPacket(flow, Side::kServer);
   sim.RunFor(5ms);
   ASSERT_GE(sim.cluster().GetCounter(kShardB, "shard.frames_relayed"), 1);
   sim.network().RemoveAllRules();

@@ -1,13 +1,10 @@
 // A machine that freezes with its XDP program, and then gets the datagrams that were queued for it.
 // Its clock keeps running.
 
-#include <gtest/gtest-spi.h>
-
 #include <tuple>
 
 #include "sim/delivery_checker.h"
 #include "sim/scenarios/ownership_scenario.h"
-#include "slice/refused_packets.h"
 
 namespace shardnat::sim {
 namespace {
@@ -77,7 +74,7 @@ INSTANTIATE_TEST_SUITE_P(OwnerBuddyAndRouter, FrozenMachineTest,
                          testing::Combine(testing::Values(kShardA, kShardB, Node::Router(0)),
                                           testing::Values(100ms, 700ms, 2s, 8s)));
 
-// A first packet waits in a router, while the owner refuses the host's copy and then crashes.
+// A first packet waits in a router, while the owner gets the host's copy and then crashes.
 // Returns the number of refusals. The router has no XDP, so a pause of its process stops it too.
 size_t CountRefusalsOfQueuedPacket(bool freezes_machine) {
   OwnershipScenario sim({.uses_xdp = false});
@@ -98,9 +95,9 @@ size_t CountRefusalsOfQueuedPacket(bool freezes_machine) {
   if (freezes_machine) network.HoldMessages({.to = {router}});
   sim.traffic().OpenFlow(sim.MakeFlowSpec(Protocol::kUdp));
   sim.RunFor(1s);
-  EXPECT_EQ(sim.cluster().refused_flows().size(), 1);
+  EXPECT_EQ(sim.cluster().refused_flows().size(), 0);
   sim.cluster().CrashNode(kShardA);
-  sim.RunFor(slice::RefusedPackets::kRetention);
+  sim.RunFor(5s);
 
   network.RemoveAllRules();
   sim.cluster().ResumeNode(router);
@@ -108,15 +105,10 @@ size_t CountRefusalsOfQueuedPacket(bool freezes_machine) {
   return sim.cluster().refused_flows().size();
 }
 
-TEST(QueuedPacketTest, RefusalCountsOnceAfterAPauseOfTheProcess) {
-  EXPECT_EQ(CountRefusalsOfQueuedPacket(/*freezes_machine=*/false), 1);
-}
-
-// A known issue: the packet gets its arrival time only when the machine resumes.
-TEST(QueuedPacketTest, RefusalCountsOnceAfterAFreezeOfTheMachine) {
-  const size_t refusal_count = CountRefusalsOfQueuedPacket(/*freezes_machine=*/true);
-  EXPECT_LE(refusal_count, 2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal_count, 1), "refusal_count");
+TEST(QueuedPacketTest, RefusalCountsAtMostOnceAfterAPauseOrAFreeze) {
+  for (const bool freezes_machine : {false, true}) {
+    EXPECT_LE(CountRefusalsOfQueuedPacket(freezes_machine), 1) << freezes_machine;
+  }
 }
 
 }  // namespace

@@ -66,6 +66,7 @@ Duration OwnershipScenario::GetMaxPacketDelay(size_t first_packet) {
   Duration max_delay{};
   for (size_t index = first_packet; index < traffic().packets().size(); ++index) {
     const SentPacket& packet = traffic().packets()[index];
+    if (packet.IsLostAtFailure()) continue;
     if (packet.delivery_time == kNever) {
       WriteTrace(TraceLevel::kEvents, "packet {} of {} is lost", packet.id, ToString(*packet.flow));
       return Duration::max();

@@ -28,7 +28,7 @@ class OwnershipScenario : public Scenario {
   // that is not closed.
   void AuditAllFlows();
   // The longest time in transit of the packets from `first_packet` on; Duration::max() if one is
-  // lost.
+  // lost, unless it IsLostAtFailure().
   Duration GetMaxPacketDelay(size_t first_packet);
 
   // Applies a swap to the store, as if an earlier request had been delayed.

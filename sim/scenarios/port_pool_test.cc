@@ -100,8 +100,10 @@ TEST(PortPoolTest, FullPoolRefusesNewFlowsAndKeepsOldOnesAcrossACrash) {
   const FlowSpec spec = sim.PlaceOnSlice({sim.GetVm()}, kSlice);
   for (int index = 0; index < 2 * kPortCount; ++index) {
     if (index == kPortCount) sim.cluster().CrashNode(sim.GetOwner(kSlice));
-    EXPECT_EQ(sim.ConnectFlow(spec).refusal_count, 1);
-    sim.RunFor(50ms);  // The SYN leaves the replay ring, so that only one owner refuses it.
+    const Flow& flow = sim.ConnectFlow(spec);
+    if (index == kPortCount) sim.traffic().RetransmitLostSyns();
+    sim.RunFor(50ms);
+    EXPECT_EQ(flow.refusal_count, 1);
   }
   for (int index = 0; index < kPortCount; ++index) {
     EXPECT_TRUE(sim.AuditFlow(sim.traffic().flows()[index]));

@@ -1,5 +1,6 @@
 // How long packets wait, and whether any is lost, while the replicas of a slice change under load.
 
+#include "sim/delivery_checker.h"
 #include "sim/scenarios/ownership_scenario.h"
 #include "store/queries.h"
 
@@ -153,8 +154,8 @@ TEST(RecoveryTest, PausedOwnerCountsNoRefusalForFlowsThatItsSuccessorAdmitted) {
     sim.RunFor(5ms);
     sim.network().RemoveAllRules();
     sim.RunFor(2s);
-    EXPECT_EQ(sim.cluster().GetCounter(kAllShards, "shard.refused.buddy_unreachable"), 0)
-        << FormatDuration(pause);
+    SCOPED_TRACE(FormatDuration(pause));
+    DeliveryChecker(sim, sim.traffic(), 0s).CheckRefusalsPerFlow(sim.cluster().refused_flows());
   }
 }
 

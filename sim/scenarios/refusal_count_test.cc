@@ -84,13 +84,10 @@ TEST_P(RefusalCountTest, EachUndeliveredFirstPacketCountsOnce) {
   const uint64_t refusal_count = SumRefusals(sim.cluster().GetCounters(kAllShards));
   EXPECT_GT(refusal_count, 200);
   EXPECT_LE(refusal_count, undelivered_count);
-  // The packets that wait on a shard are lost with it. Without a buddy to tell, an owner also
-  // leaves out those of the last two link timeouts, which may have been replayed.
-  const size_t uncertain_count = cause == Cause::kNoBuddy ? 120ms / kFlowInterval : 0;
-  // A deposed owner that reaches nobody loses its waiting packets, as a crashed one does.
+  // The packets that wait on a shard are lost with it, and a deposed owner that reaches nobody
+  // loses them too.
   const uint64_t stranded_count = sim.cluster().GetCounter(kShardA, "shard.dropped.hold_timeout");
-  EXPECT_GE(refusal_count + stranded_count +
-                (failure == Failure::kCrash ? waiting_count : uncertain_count),
+  EXPECT_GE(refusal_count + stranded_count + (failure == Failure::kCrash ? waiting_count : 0),
             undelivered_count);
 }
 
@@ -105,7 +102,7 @@ TEST(RefusalCountAfterReplayTest, PacketCountsOnceIfItsCopyReachesTheSameOwner) 
   OpenFlows(sim, 1200ms);
   sim.RunFor(3s);
 
-  EXPECT_GT(sim.cluster().GetCounter(kShardA, "shard.dropped.already_refused"), 500);
+  EXPECT_GT(sim.cluster().GetCounter(kShardA, "shard.dropped.unusable_copy"), 500);
   EXPECT_EQ(SumRefusals(sim.cluster().GetCounters(kAllShards)),
             CountUndeliveredFirstPackets(sim.traffic()));
 }

@@ -1,7 +1,5 @@
 // No packet counts as refused if a copy of it reaches the server (P4). Each test makes a router or
-// a buddy replay first packets that have also arrived, and gives the two copies different results.
-
-#include <gtest/gtest-spi.h>
+// a buddy replay first packets that have also arrived, and would give the two different results.
 
 #include "sim/delivery_checker.h"
 #include "sim/scenarios/ownership_scenario.h"
@@ -50,17 +48,11 @@ TEST(RefusedCopyTest, OwnerWithAFullQueueCountsEveryPacket) {
 }
 
 TEST(RefusedCopyTest, OwnerWithAFullQueueCrashes) {
-  constexpr int kRecentFlowCount = 80 * kHostCount;  // Those of the last 80 ms.
   for (const Duration isolation : {150ms, 300ms}) {
     OwnershipScenario sim(UseShortQueue());
     OverfillQueueOfIsolatedOwner(sim, isolation);
     sim.cluster().CrashNode(kShardA);
     ExpectNoExcess(sim);
-    // The new owner admits as many of the dropped packets as fit in its own queue.
-    const auto& flows = sim.traffic().flows();
-    EXPECT_GT(std::ranges::count(flows.end() - kRecentFlowCount, flows.end(), true,
-                                 &Flow::is_established),
-              300);
     EXPECT_TRUE(sim.ConnectFlow(sim.MakeFlowSpec()).is_established);
   }
 }
@@ -74,7 +66,8 @@ TEST(RefusedCopyTest, DeposedOwnerHasNotNoticedTheReplay) {
   sim.RunFor(25ms);
   sim.network().RemoveRule(cut);
   ExpectNoExcess(sim);
-  EXPECT_EQ(CountUndeliveredFirstPackets(sim.traffic()), 0);
+  EXPECT_EQ(CountUndeliveredFirstPackets(sim.traffic()),
+            sim.traffic().CountPacketsLostAtFailures());
 }
 
 TEST(RefusedCopyTest, BuddyReplaysWhatItHasRelayedToAnIsolatedOwner) {
@@ -87,7 +80,8 @@ TEST(RefusedCopyTest, BuddyReplaysWhatItHasRelayedToAnIsolatedOwner) {
   sim.RunFor(1ms);
   sim.network().DropMessages({.to = {kShardA}});
   ExpectNoExcess(sim);
-  EXPECT_EQ(CountUndeliveredFirstPackets(sim.traffic()), 0);
+  EXPECT_EQ(CountUndeliveredFirstPackets(sim.traffic()),
+            sim.traffic().CountPacketsLostAtFailures());
 }
 
 TEST(RefusedCopyTest, LookupIsReplayedBeforeTheHopOnWhichItTimesOut) {
@@ -118,84 +112,30 @@ TEST(RefusedCopyTest, LookupIsReplayedBeforeTheHopOnWhichItTimesOut) {
   sim.RunFor(200ms);
   sim.network().RemoveRule(takeover);
   ExpectNoExcess(sim);
-  EXPECT_TRUE(flow.is_established);
+  EXPECT_TRUE(sim.ProbeFlow(flow, Side::kVm));
 }
 
-TEST(RefusedCopyTest, CopyOfARefusedPacketFindsASessionOnTheNextHome) {
-  OwnershipScenario sim({.router_count = 3, .host_count = kHostCount});
-  sim.ConnectFlow(sim.MakeFlowSpec());  // Keeps the slice on A while that drains.
-  std::vector<FlowSpec> specs(kHostCount);
-  for (int host = 0; host < kHostCount; ++host) {
-    specs[host] = sim.MakeFlowSpec(Protocol::kTcp, host);
-  }
-  sim.administrator().SetTenantSettings(TenantId{1}, {.session_cap = 0});
-  sim.HoldFrames(kAllShards, kAllHosts, FrameType::kMapChunk);
-  ASSERT_TRUE(sim.administrator().DrainShard(kShardA).ok());
-  sim.RunFor(100ms);
-
-  // B refuses the copies. A SYN goes directly to its home, so the late originals bypass B.
-  const auto originals = sim.network().HoldMessages({.from = {Node::Router(0)}, .to = {kShardA}});
-  for (const FlowSpec& spec : specs) sim.traffic().OpenFlow(spec);
-  sim.RunFor(200ms);
-  ASSERT_EQ(sim.cluster().refused_flows().size(), kHostCount);
-  ASSERT_GT(sim.cluster().GetCounter(kShardB, "shard.refused.session_cap"), 0);
-  ASSERT_TRUE(sim.administrator().DrainShard(kShardB).ok());
-  sim.administrator().SetTenantSettings(TenantId{1}, {});
-  sim.RunFor(100ms);
-  for (const Flow& flow : sim.traffic().flows()) ASSERT_TRUE(sim.ProbeFlow(flow, Side::kVm));
-  sim.network().RemoveRule(originals);
-  ExpectNoExcess(sim);
-}
-
-TEST(RefusedCopyTest, FastPathLeavesASessionWithARecentRefusalToTheWorker) {
-  OwnershipScenario sim({.router_count = 1});
-  sim.administrator().SetTenantSettings(TenantId{1}, {.session_cap = 0});
-  sim.RunFor(100ms);
-  // The owner receives the original late. The buddy relays its copy at once.
-  const auto original = sim.network().HoldMessages({.from = {Node::Router(0)}, .to = {kShardA}});
-  const Flow& flow = sim.traffic().OpenFlow(sim.MakeFlowSpec(Protocol::kUdp));
-  ASSERT_TRUE(sim.RunUntil([&] { return flow.refusal_count == 1; }, 100ms));
-  sim.administrator().SetTenantSettings(TenantId{1}, {});
-  sim.RunFor(5ms);
-  ASSERT_TRUE(sim.ProbeFlow(flow, Side::kVm));
-  sim.network().RemoveRule(original);
-  ExpectNoExcess(sim);
-  EXPECT_EQ(sim.cluster().GetCounter(kAllShards, "shard.dropped.already_refused"), 1);
-
-  sim.RunFor(slice::RefusedPackets::kRetention);
-  for (const Node shard : {kShardA, kShardB}) sim.cluster().PauseNode(shard);
-  EXPECT_EQ(sim.ProbeFlow(flow, Side::kVm, 5ms), sim.cluster().options().uses_xdp);
-}
-
-TEST(RefusedCopyTest, CopyOfAnAdmittedPacketArrivesAfterItsSessionHasExpired) {
+TEST(RefusedCopyTest, LateOriginalsAloneAreRefused) {
   for (const Protocol protocol : {Protocol::kTcp, Protocol::kUdp}) {
     SCOPED_TRACE(GetName(protocol));
-    Options options{.router_count = 3, .host_count = kHostCount};
-    options.shard.slice.nat.timeouts = {.tcp_closed = 100ms, .udp = 300ms};
-    options.shard.slice.nat.first_probe_delay = 100ms;  // The buddy translates some RSTs.
-    options.shard.slice.nat.outage_extension = 0s;
-    OwnershipScenario sim(options);
-    // The owner receives the originals late. The buddy relays their copies at once.
-    const auto originals = sim.network().HoldMessages({.from = {Node::Router(0)}, .to = {kShardA}});
+    OwnershipScenario sim({.router_count = 1, .host_count = kHostCount});
+    // The owner receives the originals late. The buddy gets their copies at once.
+    const auto originals = sim.network().HoldMessages({.from = {kAllRouters}, .to = {kShardA}});
     OpenFlows(sim, protocol);
     sim.RunFor(150ms);
-    for (const Flow& flow : sim.traffic().flows()) {
-      ASSERT_TRUE(flow.is_established);
-      if (protocol == Protocol::kTcp) sim.traffic().ResetFlow(flow, Side::kVm);
-    }
     sim.administrator().SetTenantSettings(TenantId{1}, {.session_cap = 0});
-    sim.RunFor(600ms);
-    ASSERT_EQ(sim.cluster().FindSlice(kShardA, sim.kSlice)->GetSessionCount(), 0);
+    sim.RunFor(100ms);
     sim.network().RemoveRule(originals);
     ExpectNoExcess(sim);
+    EXPECT_EQ(sim.cluster().refused_flows().size(), kHostCount);
+    for (const Flow& flow : sim.traffic().flows()) EXPECT_EQ(flow.refusal_count, 1);
   }
 }
 
 // D gets the session in its snapshot, and its acks commit it too late for the original. Its lease
-// then starts before the refusal arrives, and so does the router's replay.
-TEST(RefusedCopyTest, NewBuddyTranslatesACopyBeforeTheRefusalArrives) {
+// then starts, and so does the router's replay.
+TEST(RefusedCopyTest, NewBuddyDropsTheCopyOfARefusedPacket) {
   OwnershipScenario sim({.router_count = 1});
-  if (!sim.cluster().options().uses_xdp) GTEST_SKIP() << "Only the fast path translates the copy.";
   sim.CutLinks({kShardB}, {kAllShards, kAllRouters, kStore});
   sim.network().DropMessages({.from = {kShardA}, .to = {kAllRouters}});
   const Flow& flow = sim.traffic().OpenFlow(sim.MakeFlowSpec(Protocol::kUdp));
@@ -210,10 +150,8 @@ TEST(RefusedCopyTest, NewBuddyTranslatesACopyBeforeTheRefusalArrives) {
   sim.RunFor(flow.start_time + 882ms - sim.now());
   sim.network().RemoveRule(acks);
   sim.RunFor(1s);
-  ASSERT_NE(sim.traffic().packets().front().delivery_time, kNever);
-  // A known issue: the owner does not learn which copies the buddy has translated.
-  const size_t refusal_count = sim.cluster().refused_flows().size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal_count, 0), "refusal_count");
+  EXPECT_EQ(sim.traffic().packets().front().delivery_time, kNever);
+  EXPECT_EQ(sim.cluster().refused_flows().size(), 1);
 }
 
 }  // namespace

@@ -29,12 +29,15 @@ TEST(RelayedInputTest, CopyForACrashedOwnerGoesToTheBuddyInItsHoldDown) {
 TEST(RelayedInputTest, ReplacedBuddyReplaysThroughARouter) {
   OwnershipScenario sim;
   StartHoldDown(sim, kShardA, sim.ConnectFlow(sim.MakeFlowSpec()));
+  const Flow& ping = sim.ConnectFlow(sim.MakeFlowSpec(packet::Protocol::kIcmp));
   sim.CutLinks({kShardB}, {kAllShards});
+  sim.traffic().SendPacket(ping, Side::kServer);
   const Flow& flow = sim.traffic().OpenFlow(sim.MakeFlowSpec());
   sim.RunFor(1s);
   EXPECT_EQ(sim.GetOwner(sim.kSlice), kShardA);
   EXPECT_GE(sim.cluster().GetCounter(kShardB, "shard.frames_replayed"), 1);
   EXPECT_TRUE(flow.is_established);
+  EXPECT_EQ(ping.undelivered_count, 0);
 }
 
 }  // namespace

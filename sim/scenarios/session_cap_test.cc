@@ -85,6 +85,7 @@ TEST_P(SessionCapChangeTest, ExactlyTheCapIsAdmitted) {
 
   StartChange(sim, change, shard);
   OpenFlows(sim, 2 * batch_size, 300ms);
+  sim.traffic().RetransmitLostSyns();
   const int count_during_change = CountLiveFlows(sim);
   // Standing grants serve a tenant far below its cap wherever a slice has a buddy.
   if (change >= Change::kDrain || (cap > batch_size && change != Change::kCutFromShards)) {

@@ -1,4 +1,5 @@
-// The failure of a shard loses no packet and fails no connect.
+// The failure of a shard fails no connect, and loses no packet but the SYNs that were on their way
+// to it.
 
 #include "sim/scenarios/scenario.h"
 #include "tunnel/format.h"
@@ -64,10 +65,21 @@ class ShardFailureTest : public testing::TestWithParam<Parameters> {
 
   void ExpectNoLoss() {
     sim_.RunFor(kMaxConnectDelay);
+    // The fast path of a paused process answers probes for the heartbeat timeout.
+    const Duration detection_delay =
+        std::get<Failure>(GetParam()) != Failure::kMachineLoss && std::get<bool>(GetParam())
+            ? sim_.cluster().options().shard.link.shard_heartbeat.GetTimeout()
+            : 0s;
+    const int lost_syn_count = sim_.traffic().CountPacketsLostAtFailures();
+    EXPECT_LE(lost_syn_count, (detection_delay + kMaxStall) / kSendInterval);
+    RecordProperty("lost_syn_count", lost_syn_count);
+    sim_.traffic().RetransmitLostSyns();
+    sim_.RunFor(kMaxConnectDelay);
     Duration stall{};
     Duration connect_delay{};
     int lost_count = 0;
     for (const SentPacket& packet : sim_.traffic().packets()) {
+      if (packet.IsLostAtFailure() && packet.flow->index >= flows_.size()) continue;
       if (packet.delivery_time == kNever) {
         if (++lost_count > 1) continue;
         ADD_FAILURE() << "packet " << packet.id << ", sent at " << FormatTime(packet.send_time)

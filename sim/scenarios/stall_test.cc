@@ -59,8 +59,10 @@ TEST(StallTest, NoPacketIsLostIfTheWatchOvertakesTheResultOfTheSwap) {
   const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
   sim.network().ImpairMessages({.channel = Channel::kStoreResponse}, {.delay = 3ms});
   sim.cluster().CrashNode(kShardA);
+  const Time end = sim.now() + kMaxStall;
+  ASSERT_TRUE(sim.ProbeFlow(flow, Side::kVm, 10ms));  // The router leaves the owner.
   const Flow& new_flow = sim.traffic().OpenFlow(sim.MakeFlowSpec());
-  for (const Time end = sim.now() + kMaxStall; sim.now() < end;) {
+  while (sim.now() < end) {
     ASSERT_TRUE(sim.ProbeFlow(flow, Side::kVm, 10ms));
   }
   EXPECT_TRUE(new_flow.is_established);

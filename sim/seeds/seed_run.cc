@@ -274,6 +274,7 @@ class SeedRun {
     counters["sim.flows"] = simulation_.traffic().flows().size();
     counters["sim.packets"] = simulation_.traffic().packets().size();
     counters["sim.lost_first_packets"] = CountUndeliveredFirstPackets(simulation_.traffic());
+    counters["sim.packets_lost_at_failures"] = simulation_.traffic().CountPacketsLostAtFailures();
     counters["sim.milliseconds"] = (simulation_.now() - Time()) / 1ms;
     return counters;
   }
@@ -325,6 +326,7 @@ CounterMap SelectRarePaths(const CounterMap& counters) {
                                           "sim.failures_after_store_cut",
                                           "sim.lasting_link_cuts",
                                           "sim.killed_processes",
+                                          "sim.packets_lost_at_failures",
                                           "router.frames_replayed",
                                           "router.next_hop_failures",
                                           "shard.dropped.worker_queue_full"};

@@ -4,8 +4,6 @@
 #include <string_view>
 
 #include "base/status.h"
-#include "slice/refused_packets.h"
-#include "slice/settings.h"
 
 namespace shardnat::config {
 namespace {
@@ -13,11 +11,8 @@ namespace {
 // The clocks of two nodes differ in rate by less than this.
 constexpr double kMaxClockRateRatio = 1.05;
 
-// A copy of a refused packet may wait for the map and for admission after its last link, and the
-// slice must still remember the refusal then.
+// An older packet would arrive after the 3 s within which a failover must end.
 constexpr Duration kMaxPacketAgeLimit = 3s;
-static_assert(kMaxPacketAgeLimit + 2 * slice::Settings().first_packet_timeout <
-              slice::RefusedPackets::kRetention);
 
 // A packet must have left the gateway before its port is reused. It is at most `max_packet_age` old
 // after a time of `delay`, which the key `delay_key` sets.
@@ -38,7 +33,8 @@ absl::Status CheckPacketAge(const wire::LinkSettings& link) {
   const wire::HeartbeatSettings& heartbeat = link.shard_heartbeat;
   if (link.max_packet_age > kMaxPacketAgeLimit) {
     return MakeInvalidArgument(
-        "failover.max_packet_age ({}) must be at most {}, or a refusal could be counted twice",
+        "failover.max_packet_age ({}) must be at most {}, the longest stall that a failover may "
+        "cause",
         FormatDuration(link.max_packet_age), FormatDuration(kMaxPacketAgeLimit));
   }
   if (ToSeconds(link.max_packet_age) > ToSeconds(heartbeat.interval) * heartbeat.miss_count) {

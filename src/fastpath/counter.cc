@@ -11,7 +11,7 @@ std::string_view GetName(Counter counter) {
       {"fast_outbound_translated", "fast_inbound_translated", "passed_to_worker",
        "passed_to_kernel", "probe_answered", "malformed_datagram", "unauthentic_datagram",
        "stale_datagram", "datagram_from_uplink", "unsupported_packet", "inbound_without_session",
-       "worker_rate_limit", "worker_queue_full", "probe_ignored"});
+       "unusable_copy", "worker_rate_limit", "worker_queue_full", "probe_ignored"});
   static_assert(kNames.size() == ToNumber(Counter::kCount));
   return kNames[ToNumber(counter)];
 }

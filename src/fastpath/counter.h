@@ -19,6 +19,7 @@ enum class Counter : uint8_t {
   kDatagramFromUplink,
   kUnsupportedPacket,
   kUnsolicitedPacket,
+  kUnusableCopy,
   kWorkerRateLimit,
   kWorkerQueueFull,
   kProbeIgnored,

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/prefetch.h"
+#include "fastpath/copy_rules.h"
 #include "fastpath/index_writer.h"
 
 namespace shardnat::fastpath {
@@ -60,6 +61,7 @@ std::optional<SessionIndex> SessionWriter::TryAddSession(Binding binding, VmId v
   Session& session = sessions_[*index];
   session.last_packet_time = 0;
   session.sequence_numbers = {};
+  if (binding.protocol != packet::Protocol::kTcp) SetCommitTime(*index, kUnknownCommitTime);
   session.is_blocked = is_blocked_(binding.remote_address);
   SetMode(*index, mode);
   session.has_lost_event = false;

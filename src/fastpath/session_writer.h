@@ -30,6 +30,10 @@ class SessionWriter {
     sessions_[index].requested_mode = mode;
     PublishMode(sessions_[index]);
   }
+  // Only for a UDP or ping session. It starts as kUnknownCommitTime.
+  void SetCommitTime(SessionIndex index, uint64_t time_ns) {
+    tunnel::StoreShared(sessions_[index].commit_time_ns, time_ns);
+  }
   // Leaves to the worker every present and future session whose remote address `is_blocked`. Visits
   // all sessions. Call it again whenever a result of `is_blocked` has changed.
   void SetDestinationFilter(std::function<bool(Ipv4Address)> is_blocked);

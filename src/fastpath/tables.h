@@ -79,8 +79,11 @@ struct SequenceNumbers {
 
 struct alignas(kCacheLineSize) Session {
   Versioned<Binding> binding;
-  CoarseTime last_packet_time;               // On CLOCK_BOOTTIME.
-  std::array<uint64_t, 2> sequence_numbers;  // A SequenceNumbers for each sender's Direction.
+  CoarseTime last_packet_time;  // On CLOCK_BOOTTIME.
+  union {
+    std::array<uint64_t, 2> sequence_numbers;  // TCP: a SequenceNumbers for each Direction.
+    uint64_t commit_time_ns;                   // Otherwise. See CanTranslateDatagramCopy().
+  };
   SessionMode mode;
   // The fast path increments the first for each FIN or RST, and reports every segment until the
   // worker has copied it to the second. Neither waits for the other.

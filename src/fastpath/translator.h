@@ -4,6 +4,7 @@
 // in the simulator. It translates the plain TCP and UDP packets of committed sessions, and
 // decides which other packets a worker gets.
 
+#include "fastpath/copy_rules.h"
 #include "fastpath/ip_id.h"
 #include "fastpath/table_reader.h"
 #include "fastpath/token_bucket.h"
@@ -97,6 +98,7 @@ class Translator {
         header.mac != tunnel::ComputePacketMac(match_.location.key, header.stamp, ip_header, end)) {
       return Counter::kUnauthenticDatagram;
     }
+    if (IsUnusableCopy(ip_header, end)) return Counter::kUnusableCopy;
     if (!is_known_sender) {
       return PassTableMiss({TrafficClass::kTenantPacket, ToNumber(tenant)});
     }
@@ -107,6 +109,11 @@ class Translator {
       packet::ReplaceIpId(ip_header,
                           AllocateIpId(shard_, match_.binding.public_address,
                                        match_.binding.remote_address, slice_.ip_id_parity));
+    }
+    if (uint8_t* tcp_header = ip_header + kTransportOffset;
+        verdict_.hop.IsCopy() && header.GetMarks().is_first_data &&
+        packet_.protocol == Protocol::kTcp && tcp_header + packet::tcp::kMinHeaderSize <= end) {
+      verdict_.packet_size = RemovePayloadAndFin(ip_header, tcp_header, end);
     }
     return Counter::kOutboundTranslated;
   }
@@ -147,6 +154,19 @@ class Translator {
     verdict_.source_port = tunnel::GetSourcePort(key.GetHash() >> 10);
     WriteDeliveryHeader(ip_header, end);
     return Counter::kInboundTranslated;
+  }
+
+  // The worker applies the same rules to the outbound packets that it gets.
+  bool IsUnusableCopy(const uint8_t* ip_header, const uint8_t* end) const {
+    if (!verdict_.hop.IsCopy() || packet_.shape != PacketShape::kTranslatable) return false;
+    if (packet_.protocol == Protocol::kTcp) {
+      const uint8_t* flags = ip_header + kTransportOffset + packet::tcp::kFlagsOffset;
+      return flags + 1 > end || !CanTranslateSegmentCopy(*flags);
+    }
+    const uint64_t age_ns = std::min(uint64_t{verdict_.hop.age_us} * 1000, now_ns_);
+    return match_.session != nullptr &&
+           !CanTranslateDatagramCopy(now_ns_ - age_ns,
+                                     tunnel::LoadShared(match_.session->commit_time_ns));
   }
 
   bool HasProtocolAndTable(const Binding& binding) const {

@@ -470,5 +470,41 @@ TEST_F(TranslatorTest, EchoReportsTheSlowestWorkerUntilItsHeartbeatEnds) {
   ExpectTranslated(flow_);
 }
 
+TEST_F(TranslatorTest, SynCopyReachesNoWorker) {
+  for (const TestFlow& flow : {flow_, TestFlow(2, Protocol::kTcp)}) {
+    const PacketBuffer syn = flow.BuildOutboundPacket({.tcp_flags = tcp::kSyn});
+    EXPECT_EQ(Process(flow.EncapsulateCopy(syn, /*age_us=*/0)).outcome, Counter::kUnusableCopy);
+  }
+}
+
+TEST_F(TranslatorTest, DatagramCopyNeedsACommitThatPrecedesItByTheMargin) {
+  constexpr uint32_t kAgeUs = 7000;
+  const TestFlow flow(2, Protocol::kUdp);
+  const Buffer copy = flow.EncapsulateCopy(flow.BuildOutboundPacket(), kAgeUs);
+  EXPECT_EQ(Process(copy).outcome, Counter::kPassedToWorker);  // Another slice may have the flow.
+  const SessionIndex index = *worker_.AddSession(flow);
+  EXPECT_EQ(Process(copy).outcome, Counter::kUnusableCopy);
+  const uint64_t last_time_ns = ToNanoseconds(now_ - kAgeUs * 1us) - kCopyCommitMarginNs;
+  worker_.sessions.SetCommitTime(index, last_time_ns + 1);
+  EXPECT_EQ(Process(copy).outcome, Counter::kUnusableCopy);
+  worker_.sessions.SetCommitTime(index, last_time_ns);
+  EXPECT_EQ(Process(copy).outcome, Counter::kOutboundTranslated);
+}
+
+TEST_F(TranslatorTest, CopyOfFirstDataIsTranslatedAsTheHandshakesAck) {
+  PacketSpec ack{.tcp_flags = tcp::kAck, .sequence = 5, .ack = 9, .tcp_options = {1, 1, 1, 1}};
+  SendOutbound(flow_, ack);
+  const PacketBuffer expected = GetPacket<tunnel::AttachedHeader>();
+  ack.tcp_flags |= tcp::kPsh | tcp::kFin;
+  ack.payload = "request";
+  const PacketBuffer request = flow_.BuildOutboundPacket(ack);
+  EXPECT_EQ(Process(flow_.EncapsulateCopy(request, /*age_us=*/0)).packet_size, request.size());
+  const Verdict verdict =
+      Process(flow_.EncapsulateCopy(request, /*age_us=*/0, /*is_first_data=*/true));
+  PacketBuffer translated = GetPacket<tunnel::AttachedHeader>();
+  translated.resize(verdict.packet_size);
+  EXPECT_EQ(translated, expected);
+}
+
 }  // namespace
 }  // namespace shardnat::fastpath

@@ -178,7 +178,7 @@ void HostedSlice::HandleInput(const SliceInput& input) {
   if (disposition == Disposition::kTranslate) {
     PassInputToSlice(input);
   } else if (disposition == Disposition::kRelay && input.relay_count == 0 &&
-             !input.header.history.is_copy) {
+             OwnerRelay::CanReplay(input)) {
     relay_.RelayInput(replica_.GetRecord().owner, input);
   } else {
     HoldInput(input);

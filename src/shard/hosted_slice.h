@@ -48,10 +48,6 @@ class HostedSlice final : private slice::SliceOutput {
 
  private:
   bool HasLease(Time now) const override;
-  bool IsConnected() const override {
-    return context_.peers.IsAnyLinkUp() &&
-           context_.announcer.GetHealthyLinkCount() == context_.config.routers.size();
-  }
   bool MayHaveLostFlows() const override;
   void ReportRefusal(const packet::FlowKey& flow) override;
   void SendEgress(Bytes packet, tunnel::TransitHistory history) override;

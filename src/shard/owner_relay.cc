@@ -14,6 +14,12 @@ constexpr Duration kProcessingAllowance = 30ms;
 
 }  // namespace
 
+bool OwnerRelay::CanReplay(const SliceInput& input) {
+  return !input.header.history.is_copy && !input.header.marks.is_first_data &&
+         (input.kind != SliceInput::Kind::kOutboundPacket ||
+          !packet::ParsePacket(input.bytes).CanOpenSession());
+}
+
 const wire::Link* OwnerRelay::FindLink(store::ReplicaId owner) {
   const wire::Link* link = context_.UsePeerLink(slice_, owner.shard);
   const bool is_up = link != nullptr && link->IsUp();
@@ -25,9 +31,10 @@ Time OwnerRelay::GetRelayTime(const store::SliceRecord& record, const SliceInput
   const wire::HeartbeatSettings& heartbeat = context_.config.link.shard_heartbeat;
   const wire::Link* link = FindLink(record.owner);
   const bool is_copy = input.header.history.is_copy;
-  // A router can replay to the buddy before the link to a dead owner goes down, and a copy is not
-  // replayed again. So a copy waits until the owner has run after its arrival.
-  if (is_copy && link != nullptr && link->GetPeerActivityTime() < arrival_time) return kNever;
+  // Routers turn to the buddy before its link to a dead owner goes down. So what a replay cannot
+  // recover waits until the owner has run after its arrival.
+  if (!CanReplay(input) && link != nullptr && link->GetPeerActivityTime() < arrival_time)
+    return kNever;
   if (link == nullptr) {
     // A router sends the input back until the owner has announced itself. The last attempt allows
     // for a new owner that has only begun to miss this replica's heartbeats.

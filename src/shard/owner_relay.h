@@ -13,6 +13,9 @@ class OwnerRelay {
  public:
   OwnerRelay(WorkerContext& context, SliceId slice) : context_(context), slice_(slice) {}
 
+  // Whether the relay's copy of `input` is as good as `input`. See fastpath/copy_rules.h.
+  static bool CanReplay(const SliceInput& input);
+
   // Returns null unless the link to this incarnation of `owner` is up.
   const wire::Link* FindLink(store::ReplicaId owner);
   // Returns the earliest time for RelayInput() as far as is known now, which may be kNever.

@@ -73,17 +73,14 @@ std::optional<SliceInput> PacketInput::DecodeOutbound(Time arrival_time, Bytes d
   if (filter_.IsBlocked(ipv4::GetDestinationAddress(packet))) {
     return Drop(ShardDrop::kBlockedDestination);
   }
-  return SliceInput{
-      Kind::kOutboundPacket,
-      {.vm = header->attachment.vm,
-       .tenant = header->attachment.tenant,
-       .map_version = header->stamp.map_version,
-       .slice = header->hop.slice,
-       .send_tick = static_cast<uint8_t>(header->stamp.send_time),
-       .history = history,
-       .marks = header->GetMarks()},
-      // Only a slice may append refusals to a packet.
-      packet.first(std::max<size_t>(ipv4::GetTotalSize(packet), ipv4::kMinHeaderSize))};
+  return SliceInput{Kind::kOutboundPacket,
+                    {.vm = header->attachment.vm,
+                     .tenant = header->attachment.tenant,
+                     .map_version = header->stamp.map_version,
+                     .slice = header->hop.slice,
+                     .history = history,
+                     .marks = header->GetMarks()},
+                    packet};
 }
 
 std::optional<SliceInput> PacketInput::DecodeSliceMessage(Time now, Time arrival_time,
@@ -147,7 +144,7 @@ std::optional<SliceInput> PacketInput::DecodeLookup(const tunnel::SliceMessageHe
   return SliceInput{Kind::kOutboundPacket,
                     {lookup->header.vm, lookup->header.tenant, lookup->header.map_version,
                      header.hop.slice, lookup->route, lookup->route_length, header.lookup_flags,
-                     header.hop_count, header.send_tick, history, lookup->marks},
+                     header.hop_count, history, lookup->marks},
                     lookup->packet};
 }
 

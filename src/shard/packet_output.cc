@@ -96,7 +96,6 @@ void PacketOutput::SendToSlice(Time now, const SliceInput& input, std::optional<
   header.message_type = MessageType::kLookup;
   header.lookup_flags = packet.flags;
   header.hop_count = packet.hop_count;
-  header.send_tick = packet.send_tick;
   const tunnel::Buffer prefix =
       tunnel::EncodeLookupPrefix({{packet.vm, packet.tenant, packet.map_version},
                                   packet.route,

@@ -86,7 +86,6 @@ void ShardWorker::RedirectInput(const SliceInput& input) {
                        .tenant = header.tenant,
                        .slice = slices[hash % slices.size()].id,
                        .hop_count = static_cast<uint8_t>(header.hop_count + 1),
-                       .send_tick = header.send_tick,
                        .history = header.history,
                        .marks = header.marks};
   redirected.relay_count = 0;

@@ -24,7 +24,7 @@ QueueKey GetQueueKey(TenantId tenant) { return {WaitCause::kAdmission, ToNumber(
 
 Admission::Admission(SliceContext& context, Epoch epoch, replication::Log& log,
                      ReplicatedTable& table, WaitQueues& queues, Emitter& emitter,
-                     RefusalCounter& refusals, PacketProcessor& processor)
+                     PacketProcessor& processor)
     : context_(context),
       log_(log),
       sessions_(table.sessions()),
@@ -34,7 +34,6 @@ Admission::Admission(SliceContext& context, Epoch epoch, replication::Log& log,
       fast_table_(table.fast_table()),
       queues_(queues),
       emitter_(emitter),
-      refusals_(refusals),
       processor_(processor),
       quotas_(context.id, epoch, context.settings.quota, log, *this),
       throttle_(context.settings.overload_threshold) {}
@@ -68,8 +67,9 @@ bool Admission::ShouldShed(TenantId tenant) const {
 }
 
 void Admission::AdmitPacket(Time now, const TransitPacket& packet) {
+  SHARDNAT_CHECK(packet.CanOpenSession());
   const TenantId tenant = packet.header.tenant;
-  if (ShouldShed(tenant)) return refusals_.ShedPacket(now, packet);
+  if (ShouldShed(tenant)) return context_.CountRefusal(packet.GetFlow(), Refusal::kOverload);
   const std::optional<Obstacle> obstacle = FindObstacle(now, tenant);
   if (!obstacle &&
       (is_retrying_ || (!throttle_.IsActive() && !waiting_tenants_.contains(tenant)))) {
@@ -84,11 +84,11 @@ void Admission::AdmitPacket(Time now, const TransitPacket& packet) {
   // The tenant's oldest packet has the least time left for a commit.
   if (!queues_.HasRoomFor(packet) && queues_.GetCount(GetQueueKey(tenant)) > 0) {
     queues_.PopPacket(GetQueueKey(tenant), [&](const TransitPacket& oldest) {
-      refusals_.AbandonPacket(now, oldest, cause.reason, Drop::kWaitQueueFull);
+      emitter_.AbandonPacket(oldest, cause.reason, Drop::kWaitQueueFull);
     });
   }
   if (!queues_.PushPacket(now, GetQueueKey(tenant), packet)) {
-    refusals_.AbandonPacket(now, packet, cause.reason, Drop::kWaitQueueFull);
+    emitter_.AbandonPacket(packet, cause.reason, Drop::kWaitQueueFull);
     return;
   }
   Backlog& backlog = waiting_tenants_[tenant];
@@ -98,7 +98,7 @@ void Admission::AdmitPacket(Time now, const TransitPacket& packet) {
 
 void Admission::CreateSession(Time now, const TransitPacket& packet) {
   if (!queues_.HasRoomFor(packet)) {
-    refusals_.AbandonPacket(now, packet, Refusal::kBuddyUnreachable, Drop::kWaitQueueFull);
+    emitter_.AbandonPacket(packet, Refusal::kBuddyUnreachable, Drop::kWaitQueueFull);
     return;
   }
   const nat::Session* session = BindPort(now, packet);
@@ -126,9 +126,8 @@ const nat::Session* Admission::BindPort(Time now, const TransitPacket& packet) {
 
 void Admission::RefuseAfterBarrier(Time now, const TransitPacket& packet, Refusal reason) {
   if (!queues_.HasRoomFor(packet)) {
-    return refusals_.AbandonPacket(now, packet, reason, Drop::kWaitQueueFull);
+    return emitter_.AbandonPacket(packet, reason, Drop::kWaitQueueFull);
   }
-  refusals_.RememberRefusal(now, packet);
   queues_.PushPacket(now, {WaitCause::kRefusalBarrier, ToNumber(reason)}, packet,
                      log_.AppendBarrier());
 }
@@ -147,19 +146,18 @@ void Admission::HandleCommit(Time now, replication::LogIndex commit_index) {
 void Admission::FinishRefusal(Time now, TransitPacket& packet, Refusal reason) {
   // A later packet of the flow may have been admitted meanwhile.
   if (sessions_.FindByFlow(packet.GetFlow()) != nullptr || processor_.MayHaveMoved(packet)) {
-    refusals_.ForgetRefusal(packet);
     return processor_.ProcessPacket(now, packet);
   }
-  if (!refusals_.TryCountCommittedRefusal(now, packet, reason)) return;
+  context_.CountRefusal(packet.GetFlow(), reason);
   // Under a rate limit the sender's own retry can succeed.
   if (reason != Refusal::kRateLimit) emitter_.AnswerWithUnreachable(now, packet);
 }
 
 void Admission::RefuseExpiredPacket(Time now, const TransitPacket& packet) {
   const std::optional<Obstacle> obstacle = FindObstacle(now, packet.header.tenant);
-  refusals_.AbandonPacket(
-      now, packet, obstacle ? obstacle->reason : waiting_tenants_[packet.header.tenant].cause,
-      Drop::kWaitTimeout);
+  emitter_.AbandonPacket(packet,
+                         obstacle ? obstacle->reason : waiting_tenants_[packet.header.tenant].cause,
+                         Drop::kWaitTimeout);
 }
 
 bool Admission::RetryFrontPacket(Time now, TenantId tenant) {

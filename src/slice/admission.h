@@ -9,7 +9,6 @@
 #include "quota/quota_manager.h"
 #include "slice/admission_throttle.h"
 #include "slice/emitter.h"
-#include "slice/refusal_counter.h"
 #include "slice/wait_queues.h"
 
 namespace shardnat::slice {
@@ -33,8 +32,7 @@ class PacketProcessor {
 class Admission : private quota::QuotaDelegate {
  public:
   Admission(SliceContext& context, Epoch epoch, replication::Log& log, ReplicatedTable& table,
-            WaitQueues& queues, Emitter& emitter, RefusalCounter& refusals,
-            PacketProcessor& processor);
+            WaitQueues& queues, Emitter& emitter, PacketProcessor& processor);
 
   quota::QuotaManager& quotas() { return quotas_; }
 
@@ -97,7 +95,6 @@ class Admission : private quota::QuotaDelegate {
   FastTable& fast_table_;
   WaitQueues& queues_;
   Emitter& emitter_;
-  RefusalCounter& refusals_;
   PacketProcessor& processor_;
   quota::QuotaManager quotas_;
 

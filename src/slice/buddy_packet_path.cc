@@ -66,11 +66,10 @@ bool TryTranslateAsBuddy(Time now, SliceContext& context, ReplicatedTable& table
     if (!TryTranslateAsBuddy(now, context, table, packet)) emitter.ReturnPacket(packet);
     return true;
   }
-  if (nat::IsTtlExpired(packet.view) || table.refused_packets().ContainsCopyOf(packet)) {
-    return false;
-  }
+  if (nat::IsTtlExpired(packet.view)) return false;
   const nat::Session* session = packet.IsOutbound() ? table.sessions().FindByFlow(packet.GetFlow())
                                                     : table.sessions().FindByReply(packet.view);
+  if (packet.IsOutbound() && emitter.TryDropCopy(packet, session)) return true;
   if (session == nullptr) {
     const std::optional<PacketHeader> header = PlanRelay(context, table, packet);
     if (header) emitter.RelayPacket({packet.view, *header});

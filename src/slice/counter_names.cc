@@ -15,13 +15,18 @@ std::string_view GetName(Refusal refusal) {
 }
 
 std::string_view GetName(Drop drop) {
-  static constexpr std::array kNames = {"malformed_packet",         "unsupported_packet",
-                                        "forbidden_destination",    "ttl_expired",
-                                        "outbound_without_session", "inbound_without_session",
-                                        "lookup_hop_limit",         "wait_timeout",
-                                        "wait_queue_full",          "malformed_slice_message",
-                                        "already_refused",          "replayed_syn",
-                                        "possibly_admitted"};
+  static constexpr std::array kNames = {"malformed_packet",
+                                        "unsupported_packet",
+                                        "forbidden_destination",
+                                        "ttl_expired",
+                                        "outbound_without_session",
+                                        "inbound_without_session",
+                                        "lookup_hop_limit",
+                                        "wait_timeout",
+                                        "wait_queue_full",
+                                        "malformed_slice_message",
+                                        "unusable_copy",
+                                        "replayed_syn"};
   static_assert(kNames.size() == ToNumber(Drop::kCount));
   return kNames[ToNumber(drop)];
 }

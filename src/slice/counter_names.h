@@ -29,9 +29,8 @@ enum class Drop : uint8_t {
   kWaitTimeout,
   kWaitQueueFull,
   kMalformedSliceMessage,
-  kAlreadyRefused,    // A replayed copy of a refused packet.
-  kReplayedSyn,       // A replayed copy of the SYN of a connection that is past its handshake.
-  kPossiblyAdmitted,  // It would be refused, but a copy may have had a session that has ended.
+  kUnusableCopy,  // A replayed copy that would need a new session. See fastpath/copy_rules.h.
+  kReplayedSyn,   // A late duplicate of the SYN of a connection that is past its handshake.
   kCount,
 };
 

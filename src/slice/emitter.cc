@@ -1,24 +1,14 @@
 #include "slice/emitter.h"
 
-#include <vector>
-
+#include "fastpath/copy_rules.h"
 #include "packet/fragmenter.h"
 #include "slice/lookup.h"
-#include "wire/records.h"
 
 namespace shardnat::slice {
 namespace {
 
-// Returns `prefix`, followed by as many of `refusals` as fit in `max_size` bytes.
-std::vector<uint8_t> AppendRefusals(Bytes prefix, std::span<const RefusedPacket> refusals,
-                                    size_t max_size) {
-  std::vector<uint8_t> bytes(prefix.begin(), prefix.end());
-  for (const RefusedPacket& refusal : refusals) {
-    const Bytes record = wire::EncodeRecord(refusal);
-    if (bytes.size() + record.size() > max_size) break;
-    bytes.insert(bytes.end(), record.begin(), record.end());
-  }
-  return bytes;
+uint64_t GetOriginTimeNs(const TransitPacket& packet) {
+  return fastpath::ToNanoseconds(std::max(packet.header.history.first_arrival_time, Time()));
 }
 
 }  // namespace
@@ -26,7 +16,14 @@ std::vector<uint8_t> AppendRefusals(Bytes prefix, std::span<const RefusedPacket>
 void Emitter::TranslateOutbound(const TransitPacket& packet, const nat::Session& session) {
   context_.translator.TranslateOutbound(packet.view, packet.GetMutableBytes(),
                                         session.GetPublicEndpoint());
-  packet::ForEachFragment(packet.view, GetMtu(), [&](Bytes bytes) {
+  packet::PacketView view = packet.view;
+  if (packet.IsCopy() && packet.header.marks.is_first_data &&
+      view.kind == packet::PacketKind::kTcp) {
+    const MutableBytes bytes = packet.GetMutableBytes();
+    view = packet::ParsePacket(bytes.first(fastpath::RemovePayloadAndFin(
+        bytes.data(), &bytes[view.ip_header_size], bytes.data() + bytes.size())));
+  }
+  packet::ForEachFragment(view, GetMtu(), [&](Bytes bytes) {
     context_.output.SendEgress(bytes, packet.header.history);
   });
   context_.activity.Add(Activity::kOutboundTranslated);
@@ -49,23 +46,37 @@ void Emitter::TranslateInbound(const TransitPacket& packet, const nat::Session& 
   context_.activity.Add(Activity::kInboundTranslated);
 }
 
+uint64_t Emitter::GetCommitTimeNs(const nat::Session& session) const {
+  return table_.fast_table().GetCommitTimeNs(table_.sessions().GetId(session));
+}
+
+bool Emitter::TryDropCopy(const TransitPacket& packet, const nat::Session* session) {
+  if (!packet.IsCopy() || !packet.view.CanOpenSession()) return false;
+  // Without a session here, the copy of a datagram follows the lookup.
+  const bool is_usable =
+      packet.view.kind != packet::PacketKind::kTcp &&
+      (session == nullptr ||
+       fastpath::CanTranslateDatagramCopy(GetOriginTimeNs(packet), GetCommitTimeNs(*session)));
+  context_.drops.Add(Drop::kUnusableCopy, !is_usable);
+  return !is_usable;
+}
+
+bool Emitter::IsFirstPacket(const TransitPacket& packet) const {
+  if (!packet.CanOpenSession()) return false;
+  if (packet.view.IsInitialSyn()) return true;
+  const nat::Session* session = table_.sessions().FindByFlow(packet.GetFlow());
+  return session == nullptr || session->vm != packet.header.vm ||
+         GetCommitTimeNs(*session) >= GetOriginTimeNs(packet);
+}
+
+void Emitter::AbandonPacket(const TransitPacket& packet, Refusal refusal, Drop drop) {
+  if (!IsFirstPacket(packet)) return context_.drops.Add(drop);
+  context_.CountRefusal(packet.GetFlow(), refusal);
+}
+
 void Emitter::RelayPacket(const TransitPacket& packet) {
-  // The home stops relaying copies to this slice once it has a session for the flow. Its own
-  // refusals would only keep a holder from releasing the bucket.
-  const SliceId home = GetLastSlice(packet.header);
-  std::vector<RefusedPacket> refusals;
-  if (packet.CanOpenSession() && home != context_.id) {
-    refusals = table_.refused_packets().ListEntries(packet.GetFlow());
-  }
-  if (!refusals.empty()) {
-    // For a home that runs version 0.5.0, and for the refusals that do not fit behind `packet`.
-    context_.output.SendMessage(home, tunnel::Topic::kRefusedPackets,
-                                AppendRefusals({}, refusals, SIZE_MAX));
-  }
-  packet::ForEachFragment(packet.view, GetMtu(), [&](Bytes bytes) {
-    if (refusals.empty()) return context_.output.SendLookup(packet.header, bytes);
-    context_.output.SendLookup(packet.header, AppendRefusals(bytes, refusals, GetMtu()));
-  });
+  packet::ForEachFragment(packet.view, GetMtu(),
+                          [&](Bytes bytes) { context_.output.SendLookup(packet.header, bytes); });
   context_.activity.Add(Activity::kLookupRelayed);
 }
 
@@ -73,7 +84,6 @@ void Emitter::ReturnPacket(const TransitPacket& packet) {
   const PacketHeader header{.vm = packet.header.vm,
                             .tenant = packet.header.tenant,
                             .slice = context_.id,
-                            .send_tick = packet.header.send_tick,
                             .history = packet.header.history,
                             .marks = packet.header.marks};
   packet::ForEachFragment(packet.view, GetMtu(), [&](Bytes bytes) {
@@ -126,7 +136,7 @@ void Emitter::SendIcmpError(Time now, const TransitPacket& cause, packet::IcmpEr
 
 void Emitter::SendResponse(Time now, const TransitPacket& cause, Bytes response,
                            Activity activity) {
-  if (response.empty()) return;
+  if (response.empty() || cause.IsCopy()) return;
   const PacketHeader& origin = cause.header;
   RateLimiter& limiter =
       response_limiters_.try_emplace(origin.tenant, context_.settings.max_responses_per_second)

@@ -19,8 +19,16 @@ class Emitter final : public nat::VmProber {
   void TranslateOutbound(const TransitPacket& packet, const nat::Session& session);
   void TranslateInbound(const TransitPacket& packet, const nat::Session& session);
 
-  // Sends `packet` to the slice that its header names. The recent refusals of its flow follow it in
-  // the same datagram, so that no slice admits or refuses it without knowing them.
+  // Counts a drop and returns true if the outbound `packet` is a copy that must not use `session`,
+  // which is that of its flow or null. See fastpath/copy_rules.h.
+  bool TryDropCopy(const TransitPacket& packet, const nat::Session* session);
+  // Whether the loss of `packet` refuses a flow: it could open a session, and is no datagram of a
+  // session that is older than itself. No copy of such a packet is translated.
+  bool IsFirstPacket(const TransitPacket& packet) const;
+  // Counts `packet` as `refusal` if IsFirstPacket(), and otherwise as `drop`.
+  void AbandonPacket(const TransitPacket& packet, Refusal refusal, Drop drop);
+
+  // Sends `packet` to the slice that its header names.
   void RelayPacket(const TransitPacket& packet);
   // Gives `packet` back to the worker, for the next owner. Its lookup starts again there.
   void ReturnPacket(const TransitPacket& packet);
@@ -34,8 +42,9 @@ class Emitter final : public nat::VmProber {
  private:
   void SendToVm(const nat::Session& session, Bytes packet);
   void SendIcmpError(Time now, const TransitPacket& cause, packet::IcmpError error);
-  // Sends `response`, which may be empty, back to the sender of `cause`.
+  // Sends `response`, which may be empty, back to the sender of `cause`, unless that is a copy.
   void SendResponse(Time now, const TransitPacket& cause, Bytes response, Activity activity);
+  uint64_t GetCommitTimeNs(const nat::Session& session) const;
   size_t GetMtu() const { return context_.settings.nat.tunnel_mtu; }
 
   SliceContext& context_;

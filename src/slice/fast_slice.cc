@@ -109,10 +109,6 @@ std::vector<uint8_t> FastSlice::AnswerRequest(Time now, const ActivityRequest& r
 void FastSlice::RecheckWorkerSessions(Time now) {
   if (now < next_recheck_time_) return;
   next_recheck_time_ = now + kRecheckInterval;
-  nat::SessionTable& sessions = table_->sessions();
-  for (const nat::SessionId id : table_->fast_table().TakeSessionsWithRefusals()) {
-    if (const nat::Session* session = sessions.GetSession(id)) sessions.MirrorSession(*session);
-  }
   table_->fast_table().RestartMissingSessionScan();
 }
 

@@ -26,8 +26,8 @@ class FastSlice {
 
   // For the Slice.
 
-  std::unique_ptr<FastTable> CreateTable(const RefusedPackets& refused_packets) {
-    return std::make_unique<FastTable>(id_, slice_writer_, session_writer_, refused_packets);
+  std::unique_ptr<FastTable> CreateTable() {
+    return std::make_unique<FastTable>(id_, slice_writer_, session_writer_);
   }
   // Must precede any change of the role, and any replacement of the table. Nothing is
   // translated until the next SetLease(). `table` must stay valid until the next call.

@@ -489,18 +489,6 @@ TEST_F(FastSliceTest, SnapshotTranslatesOnceItIsInstalled) {
   EXPECT_EQ(SendReply(learner), Counter::kUnsolicitedPacket);
 }
 
-TEST_F(FastSliceTest, SnapshotLeavesASessionWithARecentRefusalToTheWorker) {
-  owner_->replica.log.has_buddy = false;
-  owner_->replica.ReceiveFromVm(MakeDatagram("refused"));
-  RunFor(1s);
-  owner_->replica.log.has_buddy = true;
-  OpenFlow(MakeDatagram());
-  Shard learner;
-  learner.replica.now = owner_->replica.now;
-  learner.replica.InstallSnapshot(owner_->replica);
-  EXPECT_EQ(SendReply(learner), Counter::kPassedToWorker);
-}
-
 TEST_F(FastSliceTest, SessionBeyondTheCapacityIsLeftToTheWorker) {
   Shard small_buddy(/*session_capacity=*/1);
   small_buddy.replica.now = owner_->replica.now;

@@ -24,11 +24,10 @@ SessionMode SelectMode(const nat::Session& session) {
 }  // namespace
 
 FastTable::FastTable(SliceId slice, fastpath::SliceWriter& slice_writer,
-                     fastpath::SessionWriter& session_writer, const RefusedPackets& refused_packets)
+                     fastpath::SessionWriter& session_writer)
     : slice_(slice),
       slice_writer_(slice_writer),
       session_writer_(session_writer),
-      refused_packets_(refused_packets),
       generation_(slice_writer.CreateGeneration()) {}
 
 FastTable::~FastTable() {
@@ -63,6 +62,15 @@ std::vector<nat::SessionId> FastTable::TakeFlushedSessions() {
   return std::exchange(flushed_ids_, std::exchange(released_ids_, {}));
 }
 
+void FastTable::RecordCommitTimes(Time now) {
+  for (const nat::SessionId id : newly_committed_ids_) {
+    if (commit_times_ns_[id] != kNewCommit) continue;  // The session has ended.
+    commit_times_ns_[id] = fastpath::ToNanoseconds(now);
+    if (IsInstalled(id)) session_writer_.SetCommitTime(indexes_[id], commit_times_ns_[id]);
+  }
+  newly_committed_ids_.clear();
+}
+
 void FastTable::UpdateSession(nat::SessionId id, const nat::Session& session, bool is_vm_silent) {
   SessionMode mode = is_vm_silent ? SessionMode::kPassToWorker : SelectMode(session);
   if (held_ids_.contains(id) && mode != SessionMode::kPassToWorker) {
@@ -70,14 +78,16 @@ void FastTable::UpdateSession(nat::SessionId id, const nat::Session& session, bo
     mode = session.protocol == packet::Protocol::kTcp ? SessionMode::kTranslateOutbound
                                                       : SessionMode::kPassToWorker;
   }
-  if (session.protocol == packet::Protocol::kUdp &&
-      !refused_packets_.ListEntries(session.GetFlow()).empty()) {
-    mode = SessionMode::kPassToWorker;
-    ids_with_refusals_.insert(id);
+  if (session.protocol != packet::Protocol::kTcp && session.status == nat::SessionStatus::kLive &&
+      GetCommitTimeNs(id) == fastpath::kUnknownCommitTime) {
+    if (id >= commit_times_ns_.size())
+      commit_times_ns_.resize(id + 1, fastpath::kUnknownCommitTime);
+    commit_times_ns_[id] = kNewCommit;
+    newly_committed_ids_.push_back(id);
   }
   if (IsInstalled(id)) return session_writer_.SetMode(indexes_[id], mode);
   if (id >= indexes_.size()) indexes_.resize(id + 1, kUnused);
-  RemoveSession(id);
+  missing_count_ -= indexes_[id] == kMissing;
   const fastpath::Binding binding{.tenant = session.tenant,
                                   .inside_address = session.inside_address,
                                   .remote_address = session.remote_address,
@@ -89,13 +99,19 @@ void FastTable::UpdateSession(nat::SessionId id, const nat::Session& session, bo
                                   .generation = generation_,
                                   .protocol = session.protocol};
   indexes_[id] = session_writer_.AddSession(binding, session.vm, mode).value_or(kMissing);
-  if (indexes_[id] != kMissing) return;
+  if (indexes_[id] != kMissing) {
+    if (session.protocol != packet::Protocol::kTcp) {
+      session_writer_.SetCommitTime(indexes_[id], GetCommitTimeNs(id));
+    }
+    return;
+  }
   ++missing_count_;
   slice_writer_.SetComplete(false);
 }
 
 void FastTable::RemoveSession(nat::SessionId id) {
   missed_event_times_.erase(id);
+  if (id < commit_times_ns_.size()) commit_times_ns_[id] = fastpath::kUnknownCommitTime;
   if (IsInstalled(id)) session_writer_.RemoveSession(indexes_[id]);
   if (id < indexes_.size()) missing_count_ -= std::exchange(indexes_[id], kUnused) == kMissing;
 }

@@ -5,10 +5,10 @@
 
 #include "absl/container/btree_map.h"
 #include "absl/container/btree_set.h"
+#include "fastpath/copy_rules.h"
 #include "fastpath/session_writer.h"
 #include "fastpath/slice_writer.h"
 #include "nat/session_mirror.h"
-#include "slice/refused_packets.h"
 
 namespace shardnat::slice {
 
@@ -17,7 +17,7 @@ class FastTable final : public nat::SessionMirror {
  public:
   // The references must outlive the table.
   FastTable(SliceId slice, fastpath::SliceWriter& slice_writer,
-            fastpath::SessionWriter& session_writer, const RefusedPackets& refused_packets);
+            fastpath::SessionWriter& session_writer);
   ~FastTable() override;
 
   fastpath::TableGeneration generation() const { return generation_; }
@@ -69,11 +69,13 @@ class FastTable final : public nat::SessionMirror {
     return std::exchange(missed_event_times_, {});
   }
 
-  // Only the worker can recognize the copy of a refused datagram, so it gets all packets of a flow
-  // with recent refusals. Returns and forgets those sessions, which need another UpdateSession().
-  absl::btree_set<nat::SessionId> TakeSessionsWithRefusals() {
-    return std::exchange(ids_with_refusals_, {});
+  // Since when this replica has known that the UDP or ping session `id` is committed. It is in the
+  // future until the first RecordCommitTimes() after that. See
+  // fastpath::CanTranslateDatagramCopy().
+  uint64_t GetCommitTimeNs(nat::SessionId id) const {
+    return id < commit_times_ns_.size() ? commit_times_ns_[id] : fastpath::kUnknownCommitTime;
   }
+  void RecordCommitTimes(Time now);
 
   // Leaves the session's packets to the worker, so that none overtakes one that waits there. It
   // takes effect at the next UpdateSession().
@@ -92,6 +94,8 @@ class FastTable final : public nat::SessionMirror {
   // The values of `indexes_` that are not a fastpath::SessionIndex.
   static constexpr uint32_t kUnused = UINT32_MAX;
   static constexpr uint32_t kMissing = UINT32_MAX - 1;  // The fast path had no room.
+  // In `commit_times_ns_`, for a session in `newly_committed_ids_`.
+  static constexpr uint64_t kNewCommit = fastpath::kUnknownCommitTime - 1;
 
   bool IsInstalled(nat::SessionId id) const {
     return id < indexes_.size() && indexes_[id] < kMissing;
@@ -100,14 +104,14 @@ class FastTable final : public nat::SessionMirror {
   const SliceId slice_;
   fastpath::SliceWriter& slice_writer_;
   fastpath::SessionWriter& session_writer_;
-  const RefusedPackets& refused_packets_;
   const fastpath::TableGeneration generation_;
   std::vector<uint32_t> indexes_;  // By nat::SessionId.
   uint32_t missing_count_ = 0;
   nat::SessionId scan_id_ = 0;
   absl::btree_map<nat::SessionId, Time> missed_event_times_;
   Time last_missed_event_time_ = Time::min();
-  absl::btree_set<nat::SessionId> ids_with_refusals_;
+  std::vector<uint64_t> commit_times_ns_;  // By nat::SessionId. Only of UDP and ping sessions.
+  std::vector<nat::SessionId> newly_committed_ids_;
   absl::btree_set<nat::SessionId> held_ids_;
   std::vector<nat::SessionId> released_ids_;
   std::vector<nat::SessionId> flushed_ids_;

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "slice/lookup.h"
-
 namespace shardnat::slice {
 namespace {
 
@@ -19,42 +17,19 @@ Time HolderScan::Poll(Time now) {
   if (version_ != context_.map->version() || (phase_ == Phase::kIdle && now >= next_scan_time_)) {
     StartScan(now);
   }
-  if (phase_ == Phase::kScanning && ScanSessions() && ScanReferrals() && ScanRefusals())
-    FinishScan();
+  if (phase_ == Phase::kScanning && ScanSessions() && ScanReferrals()) FinishScan();
   if (phase_ == Phase::kAwaitingBarrier && log_.GetCommitIndex() >= barrier_) PublishResults(now);
   if (phase_ == Phase::kScanning) return now;
   return phase_ == Phase::kIdle ? std::max(now, next_scan_time_) : kNever;
 }
 
-bool HolderScan::CanCopySkipSlice(const TransitPacket& packet) const {
-  const placement::PlacementMap* map = context_.map.get();
-  if (map == nullptr) return false;
-  const packet::FlowKey flow = packet.GetFlow();
-  // An earlier page had arrived or expired before the packet entered the gateway.
-  const Time start_time =
-      packet.header.history.first_arrival_time - context_.settings.first_packet_timeout;
-  if (summary_source_.HasSentSummaryWithout(flow, GetLastSlice(packet.header), start_time)) {
-    return true;
-  }
-  const placement::Bucket bucket =
-      map->GetBucket(flow.tenant, flow.inside.address, flow.remote.address);
-  const SliceId home = map->GetHome(bucket);
-  if (map->version() < packet.header.map_version || home == context_.id) return false;
-  return std::ranges::count(map->GetPreviousHolders(bucket), context_.id) == 0 ||
-         released_buckets_.contains(bucket) ||
-         summary_source_.HasSentSummaryWithout(flow, home, start_time);
-}
-
 void HolderScan::StartScan(Time now) {
-  if (version_ != context_.map->version()) {
-    version_start_time_ = next_summary_time_ = now;
-    released_buckets_.clear();
-  }
+  if (version_ != context_.map->version()) next_summary_time_ = now;
   version_ = context_.map->version();
   candidates_ = context_.map->GetHeldBuckets(context_.id);
   hashes_.reset();
   if (candidates_.empty()) {
-    summary_source_.PublishSummaries(now, version_, {});
+    summary_source_.PublishSummaries(version_, {});
     phase_ = Phase::kIdle;
     next_scan_time_ = kNever;
     return;
@@ -64,7 +39,6 @@ void HolderScan::StartScan(Time now) {
   next_session_id_ = 0;
   has_referred_session_ = false;
   referral_cursor_.reset();
-  refusal_cursor_ = table_.refused_packets().StartReading();
   is_bucket_occupied_.assign(context_.map->bucket_count(), false);
   if (now >= next_summary_time_) hashes_.emplace();
 }
@@ -72,8 +46,6 @@ void HolderScan::StartScan(Time now) {
 bool HolderScan::ScanSessions() {
   const nat::SessionStore& sessions = table_.sessions();
   const nat::SessionId end = std::min(next_session_id_ + kEntriesPerPoll, sessions.GetIdLimit());
-  // A session that ends during the scan can add its flow to the refused packets.
-  if (next_session_id_ < end) refusal_cursor_ = table_.refused_packets().StartReading();
   for (; next_session_id_ < end; ++next_session_id_) {
     const nat::Session* session = sessions.GetSession(next_session_id_);
     if (session == nullptr) continue;
@@ -89,27 +61,13 @@ bool HolderScan::ScanReferrals() {
       [this](const packet::FlowKey& flow, const Referral& /*referral*/) { RecordFlow(flow); });
 }
 
-bool HolderScan::ScanRefusals() {
-  for (uint32_t count = 0; count < kEntriesPerPoll; ++count) {
-    const RefusedPacket* refused = table_.refused_packets().ReadNext(refusal_cursor_);
-    if (refused == nullptr) return true;
-    if (refused->bucket < is_bucket_occupied_.size()) {
-      RecordFlow(refused->bucket, refused->flow_hash);
-    }
-  }
-  return false;
-}
-
-void HolderScan::RecordFlow(placement::Bucket bucket, FlowHash hash) {
+void HolderScan::RecordFlow(const packet::FlowKey& flow) {
+  const placement::Bucket bucket =
+      context_.map->GetBucket(flow.tenant, flow.inside.address, flow.remote.address);
   is_bucket_occupied_[bucket] = true;
   if (!hashes_) return;
   const SliceId home = context_.map->GetHome(bucket);
-  if (home != context_.id) (*hashes_)[home].push_back(hash);
-}
-
-void HolderScan::RecordFlow(const packet::FlowKey& flow) {
-  RecordFlow(context_.map->GetBucket(flow.tenant, flow.inside.address, flow.remote.address),
-             ComputeFlowHash(flow));
+  if (home != context_.id) (*hashes_)[home].push_back(ComputeFlowHash(flow));
 }
 
 void HolderScan::FinishScan() {
@@ -127,11 +85,9 @@ void HolderScan::FinishScan() {
 
 void HolderScan::PublishResults(Time now) {
   phase_ = Phase::kIdle;
-  published_version_start_time_ = version_start_time_;
   if (!candidates_.empty()) context_.output.ReleaseBuckets(version_, candidates_);
-  released_buckets_.insert(candidates_.begin(), candidates_.end());
   if (!hashes_) return;
-  summary_source_.PublishSummaries(now, version_, std::move(*hashes_));
+  summary_source_.PublishSummaries(version_, std::move(*hashes_));
   next_summary_time_ = now + kSummaryInterval;
 }
 

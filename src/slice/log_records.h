@@ -16,9 +16,8 @@ namespace shardnat::slice {
 
 // The first byte of a record.
 inline constexpr uint8_t kVersionFloorRecordType = nat::kRecordTypeLimit;
-inline constexpr uint8_t kRefusalRecordType = nat::kRecordTypeLimit + 1;  // Then RefusedPackets.
-inline constexpr uint8_t kReferralRecordType = nat::kRecordTypeLimit + 2;
-inline constexpr uint8_t kClosureRecordType = nat::kRecordTypeLimit + 3;
+inline constexpr uint8_t kReferralRecordType = nat::kRecordTypeLimit + 1;
+inline constexpr uint8_t kClosureRecordType = nat::kRecordTypeLimit + 2;
 
 // Writes `type` and `message`, which must fit, to `output`. Returns the size.
 inline size_t WriteRecord(uint8_t type, const google::protobuf::MessageLite& message,

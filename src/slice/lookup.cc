@@ -28,10 +28,11 @@ LookupStep ReportMiss(PacketHeader next_header) {
   return {LookupAction::kRelay, next_header};
 }
 
-LookupStep ConcludeNoSession(const packet::PacketView& view) {
-  if (view.CanOpenSession()) return {LookupAction::kAdmit};
-  return {CanCauseReset(view) ? LookupAction::kResetAfterBarrier
-                              : LookupAction::kDropWithoutSession};
+LookupStep ConcludeNoSession(const TransitPacket& packet) {
+  if (packet.IsCopy()) return {LookupAction::kDropCopy};
+  if (packet.CanOpenSession()) return {LookupAction::kAdmit};
+  return {CanCauseReset(packet.view) ? LookupAction::kResetAfterBarrier
+                                     : LookupAction::kDropWithoutSession};
 }
 
 LookupStep StartPass(SliceId slice, const placement::PlacementMap& map, MapVersion version_floor,
@@ -48,7 +49,7 @@ LookupStep StartPass(SliceId slice, const placement::PlacementMap& map, MapVersi
   }
   if (home == slice && holders.empty()) {
     if (map.version() < version_floor) return {LookupAction::kWaitForMap};
-    return ConcludeNoSession(packet.view);
+    return ConcludeNoSession(packet);
   }
 
   PacketHeader header = packet.header;
@@ -105,16 +106,12 @@ LookupStep PlanLookupStep(SliceId slice, const placement::PlacementMap* map,
 
   // The pass has ended at its home.
   if (map->version() < version_floor) return {LookupAction::kWaitForMap};
-  const LookupStep step = ConcludeNoSession(packet.view);
-  if (step.action != LookupAction::kDropWithoutSession &&
+  const LookupStep step = ConcludeNoSession(packet);
+  if ((step.action == LookupAction::kAdmit || step.action == LookupAction::kResetAfterBarrier) &&
       (header.flags & kHasUnconfirmedMiss) != 0) {
     return StartPass(slice, *map, version_floor, summaries, packet, /*is_repetition=*/true);
   }
   return step;
-}
-
-SliceId GetLastSlice(const PacketHeader& header) {
-  return header.route_length == 0 ? header.slice : header.route[header.route_length - 1];
 }
 
 bool NeedsRedirect(const TransitPacket& packet) {

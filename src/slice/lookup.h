@@ -10,7 +10,8 @@
 //
 // A packet that may belong to an established flow must not wait for an absent buddy, so its first
 // pass collects unconfirmed misses. A SYN that starts at another slice goes directly to the home.
-// If such a pass finds no session, the home repeats it with kNeedsConfirmation.
+// If such a pass finds no session, the home repeats it with kNeedsConfirmation. It drops a replayed
+// copy instead, which may only find a session.
 
 #include <cstdint>
 
@@ -42,6 +43,7 @@ enum class LookupAction : uint8_t {
   kAdmit,
   kResetAfterBarrier,
   kDropWithoutSession,
+  kDropCopy,
   kDropAtHopLimit,
 };
 
@@ -57,9 +59,6 @@ struct LookupStep {
 LookupStep PlanLookupStep(SliceId slice, const placement::PlacementMap* map,
                           MapVersion version_floor, const HolderSummaries& summaries,
                           const TransitPacket& packet);
-
-// The slice at which the route of `header` ends.
-SliceId GetLastSlice(const PacketHeader& header);
 
 // Whether the host sent `packet` to another slice than the one that it has now reached.
 bool NeedsRedirect(const TransitPacket& packet);

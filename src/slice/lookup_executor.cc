@@ -12,7 +12,7 @@ void LookupExecutor::ContinueLookup(Time now, TransitPacket& packet) {
   } else if (admission_.ShouldShed(packet.header.tenant) && packet.view.IsInitialSyn() &&
              packet.header.map_version == local_version) {
     // The host has found that this slice is the home, and a lookup would be a quarter of the cost.
-    return refusals_.ShedPacket(now, packet);
+    return context_.CountRefusal(packet.GetFlow(), Refusal::kOverload);
   }
 
   if (const std::optional<LookupStep> step = overflow_.PlanReferralStep(packet)) {
@@ -40,7 +40,7 @@ void LookupExecutor::TakeLookupStep(Time now, const TransitPacket& packet, const
   TransitPacket relayed{.view = packet.view, .header = step.next_header};
   switch (step.action) {
     case LookupAction::kRelay:
-      return RelayPacket(now, relayed);
+      return emitter_.RelayPacket(relayed);
     case LookupAction::kRelayAfterBarrier:
       return wait_limiter_.QueuePacket(now, {WaitCause::kRelayBarrier}, relayed,
                                        log_.AppendBarrier());
@@ -53,20 +53,17 @@ void LookupExecutor::TakeLookupStep(Time now, const TransitPacket& packet, const
                                        log_.AppendBarrier());
     case LookupAction::kDropWithoutSession:
       return context_.drops.Add(Drop::kOutboundWithoutSession);
+    case LookupAction::kDropCopy:
+      return context_.drops.Add(Drop::kUnusableCopy);
     case LookupAction::kDropAtHopLimit:
       return context_.drops.Add(Drop::kLookupHopLimit);
   }
 }
 
 void LookupExecutor::HandleCommit(Time now, replication::LogIndex commit_index) {
-  queues_.ReleaseCommittedPackets(now, {WaitCause::kRelayBarrier}, commit_index,
-                                  [this](Time release_time, TransitPacket& packet) {
-                                    if (refusals_.TryDropRefusedCopy(release_time, packet)) return;
-                                    if ((packet.header.flags & kNeedsConfirmation) != 0) {
-                                      refusals_.RecordConfirmedMiss(release_time, packet);
-                                    }
-                                    RelayPacket(release_time, packet);
-                                  });
+  queues_.ReleaseCommittedPackets(
+      now, {WaitCause::kRelayBarrier}, commit_index,
+      [this](Time, TransitPacket& packet) { emitter_.RelayPacket(packet); });
   queues_.ReleaseCommittedPackets(
       now, {WaitCause::kResetBarrier}, commit_index,
       [this](Time release_time, TransitPacket& packet) { ResetUnknownFlow(release_time, packet); });
@@ -77,11 +74,6 @@ void LookupExecutor::RaiseVersionFloor(MapVersion version) {
   if (table_.GetVersionFloor() > placement::GetVersion(context_.map)) {
     context_.output.RequestMap(table_.GetVersionFloor());
   }
-}
-
-void LookupExecutor::RelayPacket(Time now, const TransitPacket& packet) {
-  refusals_.RecordForwarding(now, packet);
-  emitter_.RelayPacket(packet);
 }
 
 void LookupExecutor::ResetUnknownFlow(Time now, const TransitPacket& packet) {

@@ -11,15 +11,13 @@ class LookupExecutor {
  public:
   LookupExecutor(SliceContext& context, ReplicatedTable& table, replication::Log& log,
                  WaitQueues& queues, WaitLimiter& wait_limiter, Emitter& emitter,
-                 RefusalCounter& refusals, Admission& admission,
-                 const HolderSummaries& holder_summaries, Overflow& overflow)
+                 Admission& admission, const HolderSummaries& holder_summaries, Overflow& overflow)
       : context_(context),
         table_(table),
         log_(log),
         queues_(queues),
         wait_limiter_(wait_limiter),
         emitter_(emitter),
-        refusals_(refusals),
         admission_(admission),
         holder_summaries_(holder_summaries),
         overflow_(overflow) {}
@@ -35,7 +33,6 @@ class LookupExecutor {
 
  private:
   void TakeLookupStep(Time now, const TransitPacket& packet, const LookupStep& step);
-  void RelayPacket(Time now, const TransitPacket& packet);
   void ResetUnknownFlow(Time now, const TransitPacket& packet);
 
   SliceContext& context_;
@@ -44,7 +41,6 @@ class LookupExecutor {
   WaitQueues& queues_;
   WaitLimiter& wait_limiter_;
   Emitter& emitter_;
-  RefusalCounter& refusals_;
   Admission& admission_;
   const HolderSummaries& holder_summaries_;
   Overflow& overflow_;

@@ -1,7 +1,6 @@
 // Each test that names a counterexample follows the shortest execution in which a bounded model
 // breaks a promise without that rule.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "slice/testing/scripted_replica.h"
@@ -121,7 +120,6 @@ TEST_F(LookupTest, DeposedHolderCannotConfirmAMiss) {
   }
   EXPECT_TRUE(b_.deliveries.empty());
   EXPECT_EQ(b_.slice.GetSessionCount(), 0);
-  a_.ConfirmEpoch();
   EXPECT_EQ(a_.GetRefusalCount(Refusal::kBuddyUnreachable), 2);
 }
 
@@ -225,31 +223,6 @@ TEST_F(LookupTest, VersionThatAHostClaimsDoesNotStopAdmission) {
   EXPECT_EQ(a_.egress.size(), 2);
 }
 
-TEST_F(LookupTest, LateCommitIsNoRefusalWhileASuccessorCouldTranslateACopy) {
-  a_.ReceiveFromVm(MakeDatagram(),
-                   {.vm = kVm, .tenant = kTenant, .history = {.first_arrival_time = a_.now}});
-  a_.RunFor(890ms);
-  a_.log.has_buddy = false;  // As in a handoff, the log takes no fingerprint.
-  a_.CommitLog();
-  a_.ConfirmEpoch();
-  EXPECT_EQ(a_.GetRefusalCount(Refusal::kBuddyUnreachable), 0);
-  a_.RunFor(10ms);
-  a_.ConfirmEpoch();
-  EXPECT_EQ(a_.GetRefusalCount(Refusal::kBuddyUnreachable), 1);
-}
-
-TEST_F(LookupTest, TimeoutIsNoRefusalWhileTheBuddyCouldTranslateACopyWithItsUncommittedSession) {
-  a_.ReceiveFromVm(MakeDatagram(),
-                   {.vm = kVm, .tenant = kTenant, .history = {.first_arrival_time = a_.now}});
-  a_.log.has_buddy = false;
-  a_.RunFor(830ms);
-  a_.ConfirmEpoch();
-  a_.RunFor(100ms);
-  EXPECT_EQ(a_.GetRefusalCount(Refusal::kBuddyUnreachable), 0);
-  a_.ConfirmEpoch();
-  EXPECT_EQ(a_.GetRefusalCount(Refusal::kBuddyUnreachable), 1);
-}
-
 class SummaryTest : public LookupTest {
  protected:
   // B pulls the summary of A, which commits its log unless it `is_deposed`.
@@ -272,35 +245,6 @@ class SummaryTest : public LookupTest {
     b_.ReceiveFromVm(MakeSegment(kSyn, inside_port));
     return !std::exchange(b_.lookups, {}).empty();
   }
-
-  // Makes A a holder that cannot release the bucket of the test's flow.
-  void OccupyBucketOfA() {
-    a_.ReceiveFromVm(MakeSegment(kSyn, kInside.port + 1));
-    SetMaps(version_2_);
-  }
-
-  void SendSynToBarrierOfA() {
-    syn_header_.history.first_arrival_time = a_.now;
-    b_.ReceiveFromVm(MakeSegment(kSyn), syn_header_);
-    a_.ReceiveLookup(b_);
-  }
-
-  void ExpectCopyIsTranslatedByB() {
-    b_.egress.clear();
-    syn_header_.history.is_copy = true;
-    b_.ReceiveFromVm(MakeSegment(kSyn), syn_header_);
-    b_.CommitLog();
-    EXPECT_EQ(b_.egress.size(), 1);
-  }
-
-  uint64_t CountTimeoutRefusalsOfA() {
-    a_.RunFor(2s);
-    a_.ConfirmEpoch();
-    return a_.GetRefusalCount(Refusal::kBuddyUnreachable);
-  }
-
-  // Its `send_tick` makes the SYN no copy of one with the default header.
-  PacketHeader syn_header_{.vm = kVm, .tenant = kTenant, .send_tick = 1};
 };
 
 TEST_F(SummaryTest, OnlyTheFlowsOfTheHolderVisitIt) {
@@ -323,87 +267,20 @@ TEST_F(SummaryTest, SynFromAStaleHostWaitsForNoBarrier) {
   EXPECT_EQ(b_.egress.size(), 1);
 }
 
-TEST_F(SummaryTest, HolderCountsNoRefusalOfAPacketWhoseCopySkipsIt) {
+TEST_F(SummaryTest, HolderRefusesAPacketWhoseCopySkipsIt) {
   SetMaps(version_2_);
   a_.RunFor();
   a_.CommitLog();
-  SendSynToBarrierOfA();
-  TransferSummary(/*is_deposed=*/true);
-  ExpectCopyIsTranslatedByB();
-  EXPECT_EQ(CountTimeoutRefusalsOfA(), 0);
-}
-
-TEST_F(SummaryTest, HolderCountsNoRefusalOfAPacketWhoseCopySkipsItsOccupiedBucket) {
-  OccupyBucketOfA();
-  a_.RunFor();
-  a_.CommitLog();
-  SendSynToBarrierOfA();
-  TransferSummary(/*is_deposed=*/true);
-  ExpectCopyIsTranslatedByB();
-  EXPECT_EQ(CountTimeoutRefusalsOfA(), 0);
-}
-
-TEST_F(SummaryTest, HolderCountsNoRefusalInABucketThatItHasReleased) {
-  SetMaps(version_2_);
-  a_.RunFor();
-  a_.CommitLog();
-  SendSynToBarrierOfA();
-  b_.slice.SetMap(MakeUniformMap(2, kSliceB));
-  ExpectCopyIsTranslatedByB();
-  EXPECT_EQ(CountTimeoutRefusalsOfA(), 0);
-}
-
-TEST_F(SummaryTest, HolderCountsNoRefusalInABucketThatAnEarlierOwnerHasReleased) {
-  b_.slice.SetMap(version_2_);
-  SendSynToBarrierOfA();
-  SetMaps(MakeUniformMap(2, kSliceB));
-  ExpectCopyIsTranslatedByB();
-  EXPECT_EQ(CountTimeoutRefusalsOfA(), 0);
-}
-
-TEST_F(SummaryTest, HolderCountsNoRefusalOfAFlowWhoseMissItHasConfirmed) {
-  b_.slice.SetMap(version_2_);
-  b_.ReceiveFromVm(MakeSegment(kSyn));
+  b_.ReceiveFromVm(MakeDatagram());
   a_.ReceiveLookup(b_);
-  a_.CommitLog();
-  SendSynToBarrierOfA();
   b_.ReceiveLookup(a_);
-  b_.CommitLog();
-  ExpectCopyIsTranslatedByB();
-  EXPECT_EQ(CountTimeoutRefusalsOfA(), 0);
-}
-
-TEST_F(SummaryTest, HomeCountsNoRefusalOfAPacketThatHasWaitedThroughADrain) {
-  a_.log.has_buddy = false;
-  syn_header_.history.first_arrival_time = a_.now;
-  a_.ReceiveFromVm(MakeSegment(kSyn), syn_header_);
-  a_.RunFor(10ms);
-  SetMaps(version_2_);
-  TransferSummary();
-  ExpectCopyIsTranslatedByB();
-  SetMaps(MakeUniformMap(3, kSliceA, {kSliceB}));
-  EXPECT_EQ(CountTimeoutRefusalsOfA(), 0);
-}
-
-TEST_F(SummaryTest, HolderCountsTheRefusalOfAFlowInItsSummary) {
-  a_.log.has_buddy = false;
-  a_.ReceiveFromVm(MakeSegment(kSyn));
-  ASSERT_EQ(CountTimeoutRefusalsOfA(), 1);
-  a_.log.has_buddy = true;
-  SetMaps(version_2_);
-  TransferSummary();
-  SendSynToBarrierOfA();
-  EXPECT_EQ(CountTimeoutRefusalsOfA(), 2);
-}
-
-TEST_F(SummaryTest, HolderCountsARefusalWhileItsOldSummaryIsVoid) {
-  OccupyBucketOfA();
-  TransferSummary();
-  a_.RunFor(1s);
-  SetMaps(MakeUniformMap(4, kSliceB, {kSliceA}));
-  SendSynToBarrierOfA();
+  a_.ReceiveLookup(b_);  // It waits for a barrier.
   TransferSummary(/*is_deposed=*/true);
-  EXPECT_EQ(CountTimeoutRefusalsOfA(), 1);
+  b_.ReceiveFromVm(MakeDatagram(), {.vm = kVm, .tenant = kTenant, .history = {.is_copy = true}});
+  b_.CommitLog();
+  a_.RunFor(1s);
+  EXPECT_TRUE(b_.egress.empty());
+  EXPECT_EQ(a_.GetRefusalCount(Refusal::kBuddyUnreachable), 1);
 }
 
 TEST_F(SummaryTest, DeposedHolderPublishesNoSummary) {
@@ -448,53 +325,6 @@ TEST_F(SummaryTest, SummaryOfANewerMapIsIgnored) {
   b_.slice.SetMap(version_2_);
   TransferSummary();
   EXPECT_TRUE(IsSynRelayedByB());
-}
-
-TEST_F(SummaryTest, CopyOfARefusedPacketReachesTheFormerHome) {
-  a_.log.has_buddy = false;
-  a_.ReceiveFromVm(MakeSegment(kSyn));
-  a_.RunFor(1s);
-  a_.log.has_buddy = true;
-  SetMaps(version_2_);
-  TransferSummary();
-  EXPECT_EQ(a_.released_buckets.size(), version_2_->bucket_count() - 1);
-  b_.ReceiveFromVm(MakeSegment(kSyn));
-  a_.ReceiveLookup(b_);
-  EXPECT_EQ(a_.slice.GetStatus().drops.Get(Drop::kAlreadyRefused), 1);
-}
-
-TEST_F(SummaryTest, RefusedCopyIsDroppedAlthoughTheMessageWithItsFingerprintIsLost) {
-  b_.slice.SetMap(version_2_);
-  SendSynToBarrierOfA();
-  ASSERT_EQ(CountTimeoutRefusalsOfA(), 1);
-  OpenFlowOnB();  // B gets the lookup, but none of `a_.messages`.
-  syn_header_.history.is_copy = true;
-  b_.ReceiveFromVm(MakeSegment(kSyn), syn_header_);
-  EXPECT_EQ(b_.egress.size(), 1);
-}
-
-TEST_F(SummaryTest, RefusedCopyIsDroppedAlthoughTheNextPacketHasNoRoomForItsFingerprint) {
-  const packet::PacketSpec datagram =
-      MakeDatagram(std::string(Settings().nat.tunnel_mtu - 28, 'x'));
-  const auto send_to_barrier_of_a = [&](const PacketHeader& header) {
-    b_.ReceiveFromVm(datagram, header);
-    a_.ReceiveLookup(b_);
-    b_.ReceiveLookup(a_);
-    a_.ReceiveLookup(b_);
-  };
-  b_.slice.SetMap(version_2_);
-  syn_header_.history.first_arrival_time = a_.now;
-  send_to_barrier_of_a(syn_header_);
-  ASSERT_EQ(CountTimeoutRefusalsOfA(), 1);
-  send_to_barrier_of_a({.vm = kVm, .tenant = kTenant});
-  a_.CommitLog();
-  b_.ReceiveLookup(a_);
-  b_.CommitLog();
-  ASSERT_EQ(b_.egress.size(), 1);
-  syn_header_.history.is_copy = true;
-  b_.ReceiveFromVm(datagram, syn_header_);
-  // Known issue: only a separate message has the fingerprint, and nothing repeats it.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(b_.egress.size(), 1), "Which is: 2\n");
 }
 
 }  // namespace

@@ -90,6 +90,7 @@ LookupStep Overflow::FollowReferral(const TransitPacket& packet,
 }
 
 LookupStep Overflow::PlanTargetStep(const TransitPacket& packet) {
+  if (packet.IsCopy()) return {LookupAction::kDropCopy};
   // The session is that of another VM with the same address.
   if (table_.sessions().FindByFlow(packet.GetFlow()) != nullptr) {
     return {LookupAction::kDropWithoutSession};
@@ -125,6 +126,7 @@ void Overflow::HandleReturnedPacket(TransitPacket& packet) {
     directory_.RecordShortage(referral.slice, packet.GetFlow());
   }
   packet.header.flags = 0;
+  packet.header.route_length = 0;
 }
 
 bool Overflow::HandleMessage(Time now, SliceId source, Bytes bytes) {

@@ -100,64 +100,27 @@ TEST_F(OverflowTest, RemovedReferrerThatStillRunsGetsNoSession) {
   EXPECT_EQ(target_.slice.GetSessionCount(), 0);
 }
 
-TEST_F(OverflowTest, TimeoutIsARefusalOnlyWhileCopiesStillFollowTheReferral) {
-  for (const bool is_revoked : {false, true}) {
-    const ScriptedReplica::Lookup syn = ReferFlow();
-    ScriptedReplica target(kSliceB, GetSettings());
-    target.slice.SetMap(MakeMap(1));
-    target.StartOwning();
-    target.log.has_buddy = false;
-    home_.lookups.clear();
-    DeliverLookup(syn, target);
-    if (is_revoked) {
-      home_.ReceiveFromVm(MakeSegment(kAck));
-      target.ReceiveLookup(home_);
-      target.CommitLog();
-      ASSERT_THAT(target.lookups, SizeIs(1));
-    }
-    target.RunFor(2s);
-    target.ConfirmEpoch();
-    EXPECT_EQ(target.GetRefusalCount(Refusal::kBuddyUnreachable), is_revoked ? 0 : 1);
-  }
-}
-
-TEST_F(OverflowTest, TimeoutOfAPacketThatAwaitsItsReturnIsNoRefusal) {
+TEST_F(OverflowTest, TimeoutOfAPacketThatAwaitsItsReturnIsARefusal) {
   const ScriptedReplica::Lookup syn = SweepUnusedReferral();
   target_.CommitLog();
   home_.ReceiveMessages(target_);
-  ASSERT_EQ(GetReferralCount(home_), 0);  // So the home decides about a copy alone.
+  ASSERT_EQ(GetReferralCount(home_), 0);
   DeliverLookup(syn, target_);
   target_.RunFor(2s);
-  target_.ConfirmEpoch();
-  EXPECT_EQ(target_.GetRefusalCount(Refusal::kBuddyUnreachable), 0);
-  EXPECT_EQ(target_.slice.GetStatus().drops.Get(Drop::kWaitTimeout), 1);
+  EXPECT_EQ(target_.GetRefusalCount(Refusal::kBuddyUnreachable), 1);
 }
 
-TEST_F(OverflowTest, ResetSlicePassesOnNoCopyOfAnOlderFirstPacket) {
-  ScriptedReplica reset(kSliceB, GetSettings());
-  reset.slice.SetMap(MakeMap(1));
-  reset.StartOwning(OwnershipCause::kReset);
-  const auto receive_copy = [&](Time first_arrival_time) {
-    reset.ReceiveFromVm(MakeSegment(kSyn),
-                        {.vm = kVm,
-                         .tenant = kTenant,
-                         .history = {.first_arrival_time = first_arrival_time, .is_copy = true}});
-  };
-  receive_copy(reset.now - 100ms);
-  EXPECT_THAT(reset.lookups, IsEmpty());
-  receive_copy(reset.now);
-  EXPECT_THAT(reset.lookups, SizeIs(1));
-}
-
-TEST_F(OverflowTest, ResetSlicePassesOnNoOlderFirstPacketThatItsCopyMayHaveOvertaken) {
-  ScriptedReplica reset(kSliceB, GetSettings());
-  reset.slice.SetMap(MakeMap(1));
-  reset.StartOwning(OwnershipCause::kReset);
-  reset.ReceiveFromVm(
-      MakeSegment(kSyn),
-      {.vm = kVm, .tenant = kTenant, .history = {.first_arrival_time = reset.now - 100ms}});
-  EXPECT_THAT(reset.lookups, IsEmpty());
-  EXPECT_EQ(reset.slice.GetStatus().drops.Get(Drop::kPossiblyAdmitted), 1);
+TEST_F(OverflowTest, CopyOfAReferredDatagramNeitherUsesNorRevokesTheReferral) {
+  home_.ReceiveFromVm(MakeDatagram());
+  home_.CommitLog();
+  ScriptedReplica::Lookup copy = home_.lookups.at(0);
+  copy.header.history.is_copy = true;
+  DeliverLookup(copy, target_);
+  target_.CommitLog();
+  EXPECT_EQ(target_.slice.GetSessionCount(), 0);
+  target_.ReceiveLookup(home_);
+  target_.CommitLog();
+  EXPECT_THAT(target_.egress, SizeIs(1));
 }
 
 TEST_F(OverflowTest, InheritedReferralFindsASessionButCreatesNone) {

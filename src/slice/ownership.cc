@@ -36,9 +36,7 @@ Ownership::Ownership(Time now, Epoch epoch, replication::OwnershipCause cause,
       emitter_(context, table),
       summary_source_(context, epoch),
       holder_scan_(context, table, log, summary_source_),
-      refusals_(now, context, table, log, holder_scan_,
-                cause == replication::OwnershipCause::kReset),
-      admission_(context, epoch, log, table, queues_, emitter_, refusals_, *this),
+      admission_(context, epoch, log, table, queues_, emitter_, *this),
       holder_summaries_(context),
       overflow_(context, epoch, table, log) {
   table.StartOwning(now, GetInheritance(cause, log, context.settings), context.lease, log, *this);
@@ -52,7 +50,6 @@ Ownership::Ownership(Time now, Epoch epoch, replication::OwnershipCause cause,
 void Ownership::StopOwning(Time now) {
   wait_limiter_.ReturnAllPackets(now);
   ReturnIncompletePackets(now, context_, emitter_);
-  refusals_.StopOwning();
   table_.fast_table().ReleaseAllSessions();
   OpenFlushedSessions();
   table_.StopOwning();
@@ -99,7 +96,7 @@ bool Ownership::HasCurrentMap() const {
 
 Time Ownership::Poll(Time now, InputState input_state) {
   wait_limiter_.DiscardExpiredPackets(now);
-  Time deadline = std::min(sessions_.EndDueQuarantines(now), refusals_.Poll(now));
+  Time deadline = sessions_.EndDueQuarantines(now);
   OpenFlushedSessions();
   if (!context_.output.HasLease(now)) return deadline;
 
@@ -147,14 +144,9 @@ void Ownership::HandleMessage(Time now, tunnel::TopicHeader header, Bytes messag
   using tunnel::Topic;
   bool is_valid = false;
   if (header.topic == Topic::kSummaryRequest) {
-    is_valid = summary_source_.HandleRequest(now, header.source, message);
+    is_valid = summary_source_.HandleRequest(header.source, message);
   } else if (header.topic == Topic::kSummaryPage) {
     is_valid = holder_summaries_.HandlePage(header.source, message);
-  } else if (header.topic == Topic::kRefusedPackets) {
-    for (const RefusedPacket& refused : wire::DecodeRecords<RefusedPacket>(message)) {
-      table_.RecordRefusal(now, refused);
-    }
-    is_valid = message.size() % sizeof(RefusedPacket) == 0;
   } else if (header.topic == Topic::kReferral) {
     is_valid = overflow_.HandleMessage(now, header.source, message);
   } else if (header.topic == Topic::kAnnouncement) {
@@ -189,15 +181,14 @@ void Ownership::HandleCommit(Time now, replication::LogIndex commit_index) {
 void Ownership::HandleSessionConfirmed(Time now, nat::Session& session) {
   const QueueKey key{WaitCause::kSessionCommit, sessions_.GetId(session)};
   table_.fast_table().ReleaseSession(key.id);
-  const auto try_refuse_packet = [this, key](Time release_time, const TransitPacket& packet) {
+  const auto try_refuse_packet = [this](Time release_time, const TransitPacket& packet) {
     // If it expired on its way out, nothing would count it as refused.
-    const Duration max_age = context_.settings.first_packet_timeout -
-                             (packet.IsCopy() ? kCopyAdmissionMargin : kOutputAllowance);
-    if (!packet.CanOpenSession() || !packet.header.history.IsExpired(release_time, max_age) ||
-        !wait_limiter_.IsTimeoutARefusal(key, packet)) {
+    const Duration max_age = context_.settings.first_packet_timeout - kOutputAllowance;
+    if (!packet.header.history.IsExpired(release_time, max_age) ||
+        !emitter_.IsFirstPacket(packet)) {
       return false;
     }
-    refusals_.AbandonPacket(release_time, packet, Refusal::kBuddyUnreachable, Drop::kWaitTimeout);
+    context_.CountRefusal(packet.GetFlow(), Refusal::kBuddyUnreachable);
     return true;
   };
   // A new session ends if all of its packets are refused. A restored one may have a live flow.

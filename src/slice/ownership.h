@@ -61,16 +61,15 @@ class Ownership final : private SessionObserver, private PacketProcessor {
   Emitter emitter_;
   SummarySource summary_source_;
   HolderScan holder_scan_;
-  RefusalCounter refusals_;
   Admission admission_;
   HolderSummaries holder_summaries_;
   Overflow overflow_;
-  WaitLimiter wait_limiter_{context_, sessions_, queues_, emitter_, refusals_, admission_};
+  WaitLimiter wait_limiter_{context_, queues_, emitter_, admission_};
   UpdateWaits update_waits_{context_, table_, log_, queues_, emitter_, *this};
-  LookupExecutor lookups_{context_, table_,    log_,       queues_,           wait_limiter_,
-                          emitter_, refusals_, admission_, holder_summaries_, overflow_};
-  PacketPath packet_path_{context_,      table_,   log_,      wait_limiter_,
-                          update_waits_, emitter_, refusals_, lookups_};
+  LookupExecutor lookups_{context_,      table_,   log_,       queues_,
+                          wait_limiter_, emitter_, admission_, holder_summaries_,
+                          overflow_};
+  PacketPath packet_path_{context_, table_, log_, wait_limiter_, update_waits_, emitter_, lookups_};
 };
 
 }  // namespace shardnat::slice

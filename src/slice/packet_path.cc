@@ -81,7 +81,7 @@ void PacketPath::ProcessPacket(Time now, TransitPacket& packet) {
 
 void PacketPath::ProcessOutbound(Time now, TransitPacket& packet, nat::Session* session,
                                  bool follows_commit) {
-  if (refusals_.TryDropRefusedCopy(now, packet)) return;
+  if (emitter_.TryDropCopy(packet, session)) return;
   // A VM that has taken over an inside address cannot use its predecessor's session.
   const bool is_of_other_vm = session != nullptr && session->vm != packet.header.vm;
   if (session == nullptr || (is_of_other_vm && !packet.CanOpenSession())) {
@@ -96,8 +96,7 @@ void PacketPath::ProcessOutbound(Time now, TransitPacket& packet, nat::Session* 
     if (is_of_other_vm) {
       logger_.Delete(*session);
     } else if (session->IsReopenedBy(packet.view)) {
-      const bool may_have_copy =
-          packet.IsCopy() || packet.header.history.IsExpired(now, nat::kTickDuration);
+      const bool may_have_copy = packet.header.history.IsExpired(now, nat::kTickDuration);
       tracker_.Reopen(now, *session, may_have_copy);
       follows_commit = false;
     }
@@ -130,7 +129,6 @@ void PacketPath::ProcessOutbound(Time now, TransitPacket& packet, nat::Session* 
     tracker_.TrackAnswerWithoutReport(now, *session);
     return context_.activity.Add(Activity::kReachabilityQueryAnswered);
   }
-  refusals_.RecordForwarding(now, packet);
   emitter_.TranslateOutbound(packet, *session);
 }
 

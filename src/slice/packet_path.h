@@ -20,7 +20,7 @@ class PacketPath {
  public:
   PacketPath(SliceContext& context, ReplicatedTable& table, replication::Log& log,
              WaitLimiter& wait_limiter, UpdateWaits& update_waits, Emitter& emitter,
-             RefusalCounter& refusals, LookupExecutor& lookups)
+             LookupExecutor& lookups)
       : context_(context),
         table_(table),
         sessions_(table.sessions()),
@@ -30,7 +30,6 @@ class PacketPath {
         wait_limiter_(wait_limiter),
         update_waits_(update_waits),
         emitter_(emitter),
-        refusals_(refusals),
         lookups_(lookups) {}
 
   // Validates and reassembles a packet that has just arrived. Its view may be invalid.
@@ -56,7 +55,6 @@ class PacketPath {
   WaitLimiter& wait_limiter_;
   UpdateWaits& update_waits_;
   Emitter& emitter_;
-  RefusalCounter& refusals_;
   LookupExecutor& lookups_;
 };
 

@@ -11,12 +11,12 @@ void SetReferralRoute(SliceId destination, uint8_t flags, const Referral& sender
   header.slice = destination;
   header.flags = flags;
   header.route = {};
-  header.route_length = 0;
   ++header.hop_count;
   auto* cursor = reinterpret_cast<uint8_t*>(header.route.data());
   WriteField(cursor, sender.slice);
   WriteField(cursor, sender.id.epoch);
   WriteField(cursor, sender.id.sequence);
+  header.route_length = reinterpret_cast<SliceId*>(cursor) - header.route.data();
 }
 
 Referral GetReferralSender(const PacketHeader& header) {

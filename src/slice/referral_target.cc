@@ -33,11 +33,7 @@ void ReferralTarget::CheckReferrals(SliceId referrer, const proto::ReferralList&
   ReferralId last_id;
   for (const proto::Referral& referral : list.referrals()) {
     const packet::FlowKey flow = DecodeFlow(referral.flow());
-    // A copy of a recently refused packet must still come here.
-    if (table_.sessions().FindByFlow(flow) != nullptr ||
-        !table_.refused_packets().ListEntries(flow).empty()) {
-      continue;
-    }
+    if (table_.sessions().FindByFlow(flow) != nullptr) continue;
     *answer.mutable_revoked_referrals()->add_referrals() = referral;
     last_id = std::max(last_id, DecodeReferral(referral).id);
   }

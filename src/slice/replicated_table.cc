@@ -10,7 +10,6 @@
 #include "nat/snapshot_scan.h"
 #include "slice/log_records.h"
 #include "slice/vm_locations.h"
-#include "wire/records.h"
 
 namespace shardnat::slice {
 namespace {
@@ -27,12 +26,8 @@ VersionFloorRecord EncodeVersionFloor(MapVersion version) {
   return record;
 }
 
-// By this time after a packet's translation, it has been replayed or never will be.
-constexpr Duration kMaxTimeToReplay = 1s;
-
-// The chunks are the version floor, the closure, the referrals, the VMs' locations, the refused
-// packets, the sessions and the later refused packets, which an owner without a buddy does not log.
-// A session's mode in the fast path depends on the refusals that precede it.
+// The chunks are the version floor, the closure, the referrals, the VMs' locations and the
+// sessions.
 class TableSnapshotReader : public replication::SnapshotReader {
  public:
   TableSnapshotReader(const ReplicatedTable& table, const SliceOutput& worker)
@@ -40,20 +35,15 @@ class TableSnapshotReader : public replication::SnapshotReader {
         closure_reader_(table.closure().StartSnapshot()),
         referral_reader_(table.referrals().StartSnapshot()),
         location_reader_(StartVmLocationSnapshot(worker, table.sessions().vm_index().ListVms())),
-        scan_(table.nat()),
-        refused_packets_(table.refused_packets()),
-        refusal_cursor_(refused_packets_.StartReading()) {}
+        scan_(table.nat()) {}
 
-  bool IsFinished() const override { return is_finished_; }
+  bool IsFinished() const override { return scan_.IsFinished(); }
 
   size_t ReadChunk(Time now, MutableBytes chunk) override {
     if (!unread_version_floor_) {
       if (!closure_reader_->IsFinished()) return closure_reader_->ReadChunk(now, chunk);
       if (!referral_reader_->IsFinished()) return referral_reader_->ReadChunk(now, chunk);
       if (!location_reader_->IsFinished()) return location_reader_->ReadChunk(now, chunk);
-      if (!has_read_earlier_refusals_) return ReadRefusals(chunk, has_read_earlier_refusals_);
-      if (scan_.IsFinished()) return ReadRefusals(chunk, is_finished_);
-      refusal_cursor_.end_index = refused_packets_.StartReading().end_index;
       return scan_.ReadChunk(now, chunk);
     }
     const VersionFloorRecord record = EncodeVersionFloor(*unread_version_floor_);
@@ -63,27 +53,11 @@ class TableSnapshotReader : public replication::SnapshotReader {
   }
 
  private:
-  size_t ReadRefusals(MutableBytes chunk, bool& is_at_end) {
-    chunk.front() = kRefusalRecordType;
-    size_t size = 1;
-    for (; size + sizeof(RefusedPacket) <= chunk.size(); size += sizeof(RefusedPacket)) {
-      const RefusedPacket* refused = refused_packets_.ReadNext(refusal_cursor_);
-      is_at_end = refused == nullptr;
-      if (is_at_end) break;
-      StoreUnaligned(&chunk[size], *refused);
-    }
-    return size;
-  }
-
   std::optional<MapVersion> unread_version_floor_;
   std::unique_ptr<replication::SnapshotReader> closure_reader_;
   std::unique_ptr<replication::SnapshotReader> referral_reader_;
   std::unique_ptr<replication::SnapshotReader> location_reader_;
   nat::SnapshotScan scan_;
-  const RefusedPackets& refused_packets_;
-  RefusedPackets::Cursor refusal_cursor_;
-  bool has_read_earlier_refusals_ = false;
-  bool is_finished_ = false;
 };
 
 }  // namespace
@@ -91,7 +65,7 @@ class TableSnapshotReader : public replication::SnapshotReader {
 ReplicatedTable::ReplicatedTable(const SliceContext& context, Random random, Time now,
                                  nat::FlowEventSink* flow_events, FastSlice& fast_slice)
     : context_(context),
-      fast_table_(fast_slice.CreateTable(refused_packets_)),
+      fast_table_(fast_slice.CreateTable()),
       nat_(context.settings.nat, context.prefix, std::move(random), now, *this, *fast_table_,
            flow_events) {}
 
@@ -104,12 +78,6 @@ absl::Status ReplicatedTable::ApplyRecord(Time now, Bytes bytes,
     return referrals_.ApplyRecord(bytes);
   }
   if (type == kClosureRecordType) return closure_.ApplyRecord(now, bytes);
-  if (type == kRefusalRecordType) {
-    for (const RefusedPacket& refused : wire::DecodeRecords<RefusedPacket>(bytes.subspan(1))) {
-      refused_packets_.Insert(now, refused);
-    }
-    return absl::OkStatus();
-  }
   if (type != kVersionFloorRecordType) {
     return nat_.applier().ApplyRecord(now, bytes, position);
   }
@@ -151,13 +119,6 @@ void ReplicatedTable::RaiseVersionFloor(MapVersion version) {
   AppendRecord(EncodeVersionFloor(version));
 }
 
-void ReplicatedTable::RecordRefusal(Time now, const RefusedPacket& packet) {
-  if (!refused_packets_.Insert(now, packet) || log_ == nullptr || !log_->CanAdmit()) return;
-  std::array<uint8_t, 1 + sizeof(RefusedPacket)> record{kRefusalRecordType};
-  StoreUnaligned(&record[1], packet);
-  log_->Append(record);
-}
-
 std::unique_ptr<replication::SnapshotReader> ReplicatedTable::StartSnapshot() const {
   return std::make_unique<TableSnapshotReader>(*this, context_.output);
 }
@@ -175,9 +136,6 @@ void ReplicatedTable::HandleSessionConfirmed(Time now, nat::Session& session) {
 
 void ReplicatedTable::HandleSessionRemoved(Time now, nat::SessionId id,
                                            const nat::Session& session) {
-  if (sessions().lifetimes().GetIdleDuration(now, session) < kMaxTimeToReplay) {
-    RecordRefusal(now, DescribeEndedFlow(session.GetFlow(), context_.map.get()));
-  }
   if (observer_ != nullptr) observer_->HandleSessionRemoved(now, id, session.tenant);
 }
 

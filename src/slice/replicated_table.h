@@ -8,7 +8,6 @@
 #include "slice/fast_slice.h"
 #include "slice/rate_buckets.h"
 #include "slice/referral_table.h"
-#include "slice/refused_packets.h"
 #include "slice/slice_context.h"
 
 namespace shardnat::slice {
@@ -22,7 +21,7 @@ class SessionObserver {
 };
 
 // Everything that a slice's log replicates: the session table, its VMs' locations, the referrals,
-// the closure, the rate buckets, the recent refusals, and the version floor, which is the highest
+// the closure, the rate buckets, and the version floor, which is the highest
 // map version that any owner has acted on.
 class ReplicatedTable : private nat::SessionDelegate {
  public:
@@ -43,8 +42,6 @@ class ReplicatedTable : private nat::SessionDelegate {
   RateBuckets& rate_buckets() { return rate_buckets_; }
   Closure& closure() { return closure_; }
   const Closure& closure() const { return closure_; }
-  const RefusedPackets& refused_packets() const { return refused_packets_; }
-  RefusedPackets& refused_packets() { return refused_packets_; }
   MapVersion GetVersionFloor() const { return version_floor_; }
 
   // As buddy or learner. `bytes` are a log record, or a snapshot chunk with `position` 0.
@@ -60,8 +57,6 @@ class ReplicatedTable : private nat::SessionDelegate {
   void StopOwning();
   // Has no effect unless `version` exceeds the floor.
   void RaiseVersionFloor(MapVersion version);
-  // Inserts `packet` into refused_packets(), and into the buddy's if that keeps up with the log.
-  void RecordRefusal(Time now, const RefusedPacket& packet);
   // The index of the last record that this owner appended, or 0.
   replication::LogIndex GetLastRecordIndex() const { return last_record_index_; }
   std::unique_ptr<replication::SnapshotReader> StartSnapshot() const;
@@ -73,7 +68,6 @@ class ReplicatedTable : private nat::SessionDelegate {
   void HandleSessionRemoved(Time now, nat::SessionId id, const nat::Session& session) override;
 
   const SliceContext& context_;
-  RefusedPackets refused_packets_;
   std::unique_ptr<FastTable> fast_table_;
   nat::SessionReplica nat_;
   ReferralTable referrals_;

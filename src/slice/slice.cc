@@ -100,7 +100,8 @@ void Slice::ApplyTimeoutPolicy() {
 
 Time Slice::Poll(Time now, InputState input_state) {
   last_poll_time_ = now;
-  table_->refused_packets().EraseExpired(now);
+  table_->fast_table().RecordCommitTimes(now);
+  if (staging_table_) staging_table_->fast_table().RecordCommitTimes(now);
   table_->closure().EraseExpired(now);
   return std::min(
       {ownership_ ? ownership_->Poll(now, input_state) : table_->sessions().EndDueQuarantines(now),
@@ -124,11 +125,6 @@ void Slice::HandlePacket(Time now, nat::Direction direction, const PacketHeader&
                          MutableBytes packet) {
   SHARDNAT_CHECK(ownership_);
   TransitPacket transit_packet{packet::ParsePacket(packet), header, direction};
-  if (const size_t size = transit_packet.view.bytes.size();
-      transit_packet.IsRelayed() && transit_packet.view.IsValid() && size < packet.size()) {
-    // See Emitter::RelayPacket().
-    HandleMessage(now, {.topic = tunnel::Topic::kRefusedPackets}, packet.subspan(size));
-  }
   ownership_->packet_path().ReceivePacket(now, transit_packet);
 }
 

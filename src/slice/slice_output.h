@@ -20,9 +20,6 @@ class SliceOutput {
   // Whether the owner's lease is valid, so that packets which have waited may be translated.
   virtual bool HasLease(Time now) const = 0;
 
-  // Whether the worker reaches another shard and every router.
-  virtual bool IsConnected() const { return false; }
-
   // See store::MayHaveLostFlows(). A closure lasts only while this is true.
   virtual bool MayHaveLostFlows() const { return true; }
 

@@ -4,10 +4,8 @@
 #include <gtest/gtest.h>
 
 #include "nat/session_table.h"
-#include "slice/refused_packets.h"
 #include "slice/testing/scripted_replica.h"
 #include "slice/testing/single_slice_map.h"
-#include "wire/records.h"
 
 namespace shardnat::slice {
 namespace {
@@ -18,7 +16,6 @@ using packet::tcp::kSyn;
 using replication::OwnershipCause;
 
 constexpr PacketHeader kOtherTenant{.vm = VmId{2}, .tenant = TenantId{2}};
-constexpr PacketHeader kReplayed{.vm = kVm, .tenant = kTenant, .history = {.is_copy = true}};
 
 class SliceTest : public testing::Test {
  protected:
@@ -59,7 +56,6 @@ TEST_F(SliceTest, FirstPacketsLeaveInOrderAfterTheCommit) {
 TEST_F(SliceTest, UncommittedFlowIsRefusedSilentlyAndLeavesNoSession) {
   owner_.ReceiveFromVm(MakeSegment(kSyn));
   owner_.RunFor(1s);
-  owner_.ConfirmEpoch();
   EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 1);
   owner_.CommitLog(&buddy_);  // The Create.
   owner_.CommitLog(&buddy_);  // The Delete.
@@ -98,174 +94,7 @@ TEST_F(SliceTest, CommitWithoutLeaseTranslatesNothing) {
   owner_.has_lease = false;
   owner_.CommitLog();
   EXPECT_TRUE(owner_.egress.empty());
-  EXPECT_EQ(owner_.slice.GetStatus().drops.Get(Drop::kWaitTimeout), 1);
-}
-
-TEST_F(SliceTest, TimeoutOfAReplayedPacketIsNotARefusal) {
-  owner_.ReceiveFromVm(MakeSegment(kSyn), kReplayed);
-  owner_.ReceiveFromVm(MakeDatagram(), kReplayed);
-  owner_.RunFor(1s);
-  EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 0);
-  EXPECT_EQ(owner_.slice.GetStatus().drops.Get(Drop::kWaitTimeout), 2);
-}
-
-TEST_F(SliceTest, TimeoutCountsWithoutAConfirmationOnlyIfAPeerLacksTheStoreToo) {
-  owner_.log.has_buddy = false;
-  owner_.ReceiveFromVm(MakeSegment(kSyn));
-  owner_.RunFor(3s);
-  EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 0);
-  owner_.is_connected = true;
-  owner_.RunFor(1100ms);
   EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 1);
-}
-
-TEST_F(SliceTest, PacketAndItsCopyThatBothTimeOutCountOnce) {
-  owner_.log.has_buddy = false;
-  owner_.ReceiveFromVm(MakeSegment(kSyn));
-  owner_.ReceiveFromVm(MakeSegment(kSyn), kReplayed);
-  owner_.ReceiveFromVm(MakeDatagram(), kReplayed);
-  owner_.ReceiveFromVm(MakeDatagram());
-  owner_.RunFor(2s);
-  owner_.ConfirmEpoch();
-  EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 2);
-}
-
-TEST_F(SliceTest, TimeoutCountsWhileTheCopyIsStillQueued) {
-  owner_.log.has_buddy = false;
-  PacketHeader header{.vm = kVm, .tenant = kTenant, .history = {.first_arrival_time = owner_.now}};
-  owner_.ReceiveFromVm(MakeSegment(kSyn), header);
-  owner_.RunFor(500ms);
-  header.history.is_copy = true;
-  owner_.ReceiveFromVm(MakeSegment(kSyn), header);
-  owner_.RunFor(500ms);
-  owner_.ConfirmEpoch();
-  EXPECT_EQ(owner_.slice.GetStatus().waiting_packet_count, 1);
-  EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 1);
-  owner_.log.has_buddy = true;
-  owner_.RunFor(1s);
-  owner_.ConfirmEpoch();
-  EXPECT_EQ(owner_.slice.GetSessionCount(), 0);
-  EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 1);
-}
-
-TEST_F(SliceTest, TimeoutIsADropIfACopyWasTranslated) {
-  owner_.ReceiveFromVm(MakeDatagram(), kReplayed);
-  owner_.CommitLog();
-  ASSERT_EQ(owner_.egress.size(), 1);
-  // Another VM takes over the inside address, which ends the session.
-  owner_.ReceiveFromVm(MakeDatagram(), {.vm = VmId{ToNumber(kVm) + 1}, .tenant = kTenant});
-  owner_.log.has_buddy = false;
-  owner_.ReceiveFromVm(MakeDatagram());
-  owner_.RunFor(2s);
-  owner_.ConfirmEpoch();
-  EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 1);  // The other VM's packet.
-  EXPECT_EQ(owner_.slice.GetStatus().drops.Get(Drop::kWaitTimeout), 1);
-}
-
-TEST_F(SliceTest, CopyThatIsTooOldForAdmissionIsNotRefusedEither) {
-  TenantTable tenants;
-  tenants.Put({{.id = kTenant, .settings = {.session_cap = 0}}});
-  owner_.slice.SetTenants(tenants);
-  PacketHeader header = kReplayed;
-  header.history.first_arrival_time = owner_.now - 850ms;
-  owner_.ReceiveFromVm(MakeSegment(kSyn), header);
-  owner_.CommitLog();
-  EXPECT_EQ(owner_.GetRefusalCount(Refusal::kSessionCap), 0);
-  EXPECT_EQ(owner_.slice.GetStatus().drops.Get(Drop::kWaitTimeout), 1);
-}
-
-TEST_F(SliceTest, TimeoutOnADeposedOwnerIsADrop) {
-  owner_.log.has_buddy = false;
-  owner_.ReceiveFromVm(MakeSegment(kSyn));
-  owner_.RunFor(3s);
-  owner_.slice.StopOwning(owner_.now);
-  EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 0);
-  EXPECT_EQ(owner_.slice.GetStatus().drops.Get(Drop::kWaitTimeout), 1);
-}
-
-TEST_F(SliceTest, TimeoutOfAnOriginalPacketIsARefusal) {
-  owner_.ReceiveFromVm(MakeSegment(kSyn));
-  owner_.ReceiveFromVm(MakeDatagram(), kReplayed);
-  owner_.RunFor(1s);
-  owner_.ConfirmEpoch();
-  EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 1);
-  EXPECT_EQ(owner_.slice.GetStatus().drops.Get(Drop::kWaitTimeout), 1);
-}
-
-TEST_F(SliceTest, CopyIsNotRefusedAfterAnotherConnectionHasEndedItsSession) {
-  EstablishFlow();
-  owner_.ReceiveFromVm(MakeSegment(kRst));
-  TenantTable tenants;
-  tenants.Put({{.id = kTenant, .settings = {.session_cap = 0}}});
-  owner_.slice.SetTenants(tenants);
-  packet::PacketSpec next_syn = MakeSegment(kSyn);
-  next_syn.sequence = 1000;
-  owner_.ReceiveFromVm(next_syn);
-  owner_.CommitLog();  // The Delete.
-  owner_.ReceiveFromVm(MakeSegment(kSyn), kReplayed);
-  owner_.ReceiveFromVm(MakeDatagram(), kReplayed);
-  owner_.CommitLog();
-  EXPECT_EQ(owner_.GetRefusalCount(Refusal::kSessionCap), 2);
-  EXPECT_EQ(owner_.slice.GetStatus().drops.Get(Drop::kPossiblyAdmitted), 1);
-}
-
-TEST_F(SliceTest, OldOriginalIsNotRefusedIfItsCopyMayHaveHadASessionOnAnotherSlice) {
-  TenantTable tenants;
-  tenants.Put({{.id = kTenant, .settings = {.session_cap = 0}}});
-  owner_.slice.SetTenants(tenants);
-  const RefusedPacket ended_flow =
-      DescribeEndedFlow({kTenant, packet::Protocol::kTcp, kInside, kRemote}, nullptr);
-  owner_.slice.HandleMessage(owner_.now, {kSliceB, tunnel::Topic::kRefusedPackets},
-                             wire::EncodeRecord(ended_flow));
-  owner_.ReceiveFromVm(
-      MakeSegment(kSyn),
-      {.vm = kVm, .tenant = kTenant, .history = {.first_arrival_time = owner_.now - 700ms}});
-  owner_.CommitLog();
-  EXPECT_EQ(owner_.GetRefusalCount(Refusal::kSessionCap), 0);
-  EXPECT_EQ(owner_.slice.GetStatus().drops.Get(Drop::kPossiblyAdmitted), 1);
-}
-
-TEST_F(SliceTest, SecondCopyDoesNotMakeAnAdmittedPacketARefusal) {
-  EstablishFlow();
-  owner_.ReceiveFromVm(MakeSegment(kRst));
-  TenantTable tenants;
-  tenants.Put({{.id = kTenant, .settings = {.session_cap = 0}}});
-  owner_.slice.SetTenants(tenants);
-  packet::PacketSpec next_syn = MakeSegment(kSyn);
-  next_syn.sequence = 1000;
-  owner_.ReceiveFromVm(next_syn);
-  owner_.CommitLog();  // The Delete.
-  owner_.ReceiveFromVm(MakeSegment(kSyn), kReplayed);
-  owner_.ReceiveFromVm(MakeSegment(kSyn), kReplayed);
-  owner_.CommitLog();
-  EXPECT_EQ(owner_.GetRefusalCount(Refusal::kSessionCap), 1);
-  EXPECT_EQ(owner_.slice.GetStatus().drops.Get(Drop::kPossiblyAdmitted), 1);
-}
-
-TEST_F(SliceTest, BuddyLearnsOfARefusalThatBeganWhileTheLogWasBlocked) {
-  TenantTable tenants;
-  tenants.Put({{.id = kTenant, .settings = {.session_cap = 0}}});
-  owner_.slice.SetTenants(tenants);
-  owner_.log.has_backlog = true;
-  owner_.ReceiveFromVm(MakeSegment(kSyn));
-  owner_.log.has_backlog = false;
-  owner_.RunFor();
-  owner_.CommitLog(&buddy_);
-  EXPECT_EQ(owner_.GetRefusalCount(Refusal::kSessionCap), 1);
-  buddy_.StartOwning(OwnershipCause::kTakeover);
-  buddy_.ReceiveFromVm(MakeSegment(kSyn), kReplayed);
-  EXPECT_EQ(buddy_.slice.GetStatus().drops.Get(Drop::kAlreadyRefused), 1);
-}
-
-TEST_F(SliceTest, CopyIsNotRefusedAfterTheLossOfBothReplicas) {
-  buddy_.slice.SetMap(MakeSingleSliceMap());
-  buddy_.StartOwning(OwnershipCause::kReset);
-  buddy_.RunFor();
-  buddy_.ReceiveFromVm(MakeSegment(kSyn), kReplayed);
-  buddy_.ReceiveFromVm(MakeDatagram());
-  buddy_.CommitLog();
-  EXPECT_EQ(buddy_.GetRefusalCount(Refusal::kPortsExhausted), 1);
-  EXPECT_EQ(buddy_.slice.GetStatus().drops.Get(Drop::kPossiblyAdmitted), 1);
 }
 
 TEST_F(SliceTest, SynAckAndTheDataBehindItWaitForTheCommit) {
@@ -335,47 +164,6 @@ TEST_F(SliceTest, UnknownFlowIsResetWhileAnotherFlowOfItsTenantAwaitsAdmission) 
   EXPECT_TRUE(owner_.deliveries[0].GetView().HasTcpFlag(kRst));
 }
 
-TEST_F(SliceTest, CopyOfARefusedPacketIsDroppedButAnIdenticalRetransmissionIsAdmitted) {
-  owner_.log.has_buddy = false;
-  owner_.ReceiveFromVm(MakeSegment(kSyn), {.vm = kVm, .tenant = kTenant, .history = {owner_.now}});
-  owner_.RunFor(80ms);
-  owner_.ReceiveFromVm(MakeSegment(kSyn));
-  owner_.RunFor(850ms);
-  owner_.log.has_buddy = true;
-  owner_.RunFor(70ms);
-  owner_.ConfirmEpoch();
-  EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 1);
-  EXPECT_EQ(owner_.slice.GetStatus().drops.Get(Drop::kAlreadyRefused), 1);
-  owner_.RunFor(3s);
-  owner_.ReceiveFromVm(MakeSegment(kSyn));  // As from a shard that was paused.
-  EXPECT_EQ(owner_.slice.GetStatus().drops.Get(Drop::kAlreadyRefused), 2);
-  owner_.ReceiveFromVm(MakeSegment(kSyn), {.vm = kVm, .tenant = kTenant, .send_tick = 1});
-  owner_.CommitLog();
-  EXPECT_EQ(owner_.egress.size(), 1);
-}
-
-TEST_F(SliceTest, SnapshotCarriesRefusedPackets) {
-  constexpr int kFlowCount = 200;  // Several chunks.
-  owner_.log.has_buddy = false;
-  for (int port = 1; port <= kFlowCount; ++port) owner_.ReceiveFromVm(MakeSegment(kSyn, port));
-  owner_.RunFor(1s);
-  ScriptedReplica learner(kSliceA);
-  learner.InstallSnapshot(owner_);
-  learner.StartOwning(replication::OwnershipCause::kTakeover);
-  for (int port = 1; port <= kFlowCount; ++port) learner.ReceiveFromVm(MakeSegment(kSyn, port));
-  EXPECT_EQ(learner.slice.GetStatus().drops.Get(Drop::kAlreadyRefused), kFlowCount);
-}
-
-TEST_F(SliceTest, TimeoutOfTheReplayedSynOfAClosedConnectionIsNotARefusal) {
-  EstablishFlow();
-  owner_.RunFor(3s);  // Earlier, a SYN with the same sequence number is dropped as a copy.
-  owner_.ReceiveFromVm(MakeSegment(kRst));
-  owner_.ReceiveFromVm(MakeSegment(kSyn));
-  owner_.RunFor(1s);
-  EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 0);
-  EXPECT_EQ(owner_.slice.GetStatus().drops.Get(Drop::kWaitTimeout), 1);
-}
-
 TEST_F(SliceTest, DeposedOwnerReturnsItsWaitingPackets) {
   OpenFlow();
   owner_.ReceiveReply(kSyn | kAck);
@@ -405,7 +193,6 @@ TEST_F(SliceTest, FloodLeavesQueueSpaceAndTurnsForAnotherTenant) {
   const size_t waiting_count = owner_.slice.GetStatus().waiting_packet_count;
   EXPECT_LT(waiting_count, kFloodSize);
   owner_.RunFor(800ms);
-  owner_.ConfirmEpoch();
   EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), kFloodSize - waiting_count);
 
   owner_.ReceiveFromVm(MakeSegment(kSyn), kOtherTenant);
@@ -425,7 +212,6 @@ TEST_F(SliceTest, OverloadShedsNewFlowsAndServesEstablishedOnes) {
   EXPECT_EQ(owner_.egress.size(), 2);
   EXPECT_EQ(owner_.slice.GetSessionCount(), 1);
   owner_.now += 100ms;
-  owner_.ConfirmEpoch();
   EXPECT_GT(owner_.GetRefusalCount(Refusal::kOverload), 0);
 }
 
@@ -457,7 +243,6 @@ TEST_F(SliceTest, SustainedFloodWaitsInAShortQueueAndLogsNoRefusals) {
   EXPECT_EQ(owner_.slice.GetTenantStatus(kOtherTenant.tenant).ports.bound_count, 1);
 
   owner_.RunFor(500ms);
-  owner_.ConfirmEpoch();
   EXPECT_EQ(owner_.GetRefusalCount(Refusal::kOverload),
             port - status.session_count - status.waiting_packet_count);
   owner_.RunFor();

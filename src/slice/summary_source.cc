@@ -13,30 +13,22 @@ constexpr size_t kMaxPageSize = 1152;
 
 }  // namespace
 
-void SummarySource::PublishSummaries(Time now, MapVersion version, HashesByHome hashes) {
+void SummarySource::PublishSummaries(MapVersion version, HashesByHome hashes) {
   ++id_;
   version_ = version;
   hashes_ = std::move(hashes);
   for (const auto& [home, request] : std::exchange(deferred_requests_, {})) {
-    AnswerOrDeferRequest(now, home, request);
+    AnswerOrDeferRequest(home, request);
   }
 }
 
-bool SummarySource::HandleRequest(Time now, SliceId home, Bytes bytes) {
+bool SummarySource::HandleRequest(SliceId home, Bytes bytes) {
   const auto request = wire::DecodeRecord<SummaryRequest>(bytes);
-  if (request) AnswerOrDeferRequest(now, home, *request);
+  if (request) AnswerOrDeferRequest(home, *request);
   return request.has_value();
 }
 
-bool SummarySource::HasSentSummaryWithout(const packet::FlowKey& flow, SliceId home,
-                                          Time start_time) const {
-  const auto page_time = last_page_times_.find(home);
-  if (page_time == last_page_times_.end() || page_time->second <= start_time) return false;
-  const auto hashes = hashes_.find(home);
-  return hashes == hashes_.end() || std::ranges::count(hashes->second, ComputeFlowHash(flow)) == 0;
-}
-
-void SummarySource::AnswerOrDeferRequest(Time now, SliceId home, const SummaryRequest& request) {
+void SummarySource::AnswerOrDeferRequest(SliceId home, const SummaryRequest& request) {
   if (version_ < request.min_version) {
     deferred_requests_[home] = request;
     return;
@@ -53,7 +45,6 @@ void SummarySource::AnswerOrDeferRequest(Time now, SliceId home, const SummaryRe
     StoreUnaligned(&page[size], hashes[index]);
     size += sizeof(FlowHash);
   }
-  last_page_times_[home] = now;
   context_.output.SendMessage(home, tunnel::Topic::kSummaryPage, {page.data(), size});
 }
 

@@ -19,20 +19,17 @@ class SummarySource {
 
   // A barrier must have confirmed that `hashes` cover every flow that the slice can have in the
   // buckets of other homes, under map `version`.
-  void PublishSummaries(Time now, MapVersion version, HashesByHome hashes);
+  void PublishSummaries(MapVersion version, HashesByHome hashes);
   // Returns false if `bytes` are malformed.
-  bool HandleRequest(Time now, SliceId home, Bytes bytes);
-  // Whether the summary for `home` lacks `flow`, and a page was sent there after `start_time`.
-  bool HasSentSummaryWithout(const packet::FlowKey& flow, SliceId home, Time start_time) const;
+  bool HandleRequest(SliceId home, Bytes bytes);
 
  private:
-  void AnswerOrDeferRequest(Time now, SliceId home, const SummaryRequest& request);
+  void AnswerOrDeferRequest(SliceId home, const SummaryRequest& request);
 
   SliceContext& context_;
   SummaryId id_;
   MapVersion version_ = 0;
   HashesByHome hashes_;
-  absl::flat_hash_map<SliceId, Time> last_page_times_;
   absl::btree_map<SliceId, SummaryRequest> deferred_requests_;  // They need a newer version.
 };
 

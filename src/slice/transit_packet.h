@@ -19,8 +19,6 @@ struct PacketHeader {
   uint8_t route_length = 0;
   uint8_t flags = 0;      // See lookup.h.
   uint8_t hop_count = 0;  // The number of slices that have passed the packet on.
-  // The low bits of the host's clock. They distinguish a retransmission from a copy.
-  uint8_t send_tick = 0;
   tunnel::TransitHistory history{};
   tunnel::PacketMarks marks{};
 };
@@ -34,7 +32,8 @@ struct TransitPacket {
   bool IsOutbound() const { return direction == nat::Direction::kOutbound; }
   bool IsRelayed() const { return header.hop_count > 0; }
   bool IsCopy() const { return header.history.is_copy; }
-  bool CanOpenSession() const { return IsOutbound() && view.CanOpenSession(); }
+  // See fastpath/copy_rules.h.
+  bool CanOpenSession() const { return IsOutbound() && !IsCopy() && view.CanOpenSession(); }
   packet::FlowKey GetFlow() const { return view.GetOutboundFlow(header.tenant); }  // If outbound.
   MutableBytes GetMutableBytes() const {
     return {const_cast<uint8_t*>(view.bytes.data()), view.bytes.size()};

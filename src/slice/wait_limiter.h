@@ -10,14 +10,8 @@ namespace shardnat::slice {
 // a bound as a refusal or as a drop.
 class WaitLimiter {
  public:
-  WaitLimiter(SliceContext& context, nat::SessionTable& sessions, WaitQueues& queues,
-              Emitter& emitter, RefusalCounter& refusals, Admission& admission)
-      : context_(context),
-        sessions_(sessions),
-        queues_(queues),
-        emitter_(emitter),
-        refusals_(refusals),
-        admission_(admission) {}
+  WaitLimiter(SliceContext& context, WaitQueues& queues, Emitter& emitter, Admission& admission)
+      : context_(context), queues_(queues), emitter_(emitter), admission_(admission) {}
 
   void QueuePacket(Time now, QueueKey key, const TransitPacket& packet,
                    replication::LogIndex barrier = 0);
@@ -26,16 +20,12 @@ class WaitLimiter {
   // Gives every packet that has not expired back to the worker.
   void ReturnAllPackets(Time now);
 
-  bool IsTimeoutARefusal(QueueKey key, const TransitPacket& packet) const;
-
  private:
   void DiscardPacketsUpTo(Time now, Time last_start_time);
 
   SliceContext& context_;
-  nat::SessionTable& sessions_;
   WaitQueues& queues_;
   Emitter& emitter_;
-  RefusalCounter& refusals_;
   Admission& admission_;
 };
 

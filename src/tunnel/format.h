@@ -196,7 +196,7 @@ struct SliceMessageHeader {
   uint8_t route_length_and_marks = 0;  // The length, plus PacketMarks::GetFlags().
   uint8_t lookup_flags = 0;
   uint8_t hop_count = 0;
-  uint8_t send_tick = 0;
+  uint8_t reserved = 0;
 };
 static_assert(sizeof(SliceMessageHeader) == 40);
 
@@ -214,7 +214,6 @@ enum class Topic : uint16_t {
   kTenantRecords,
   kSummaryRequest,
   kSummaryPage,
-  kRefusedPackets,
   kReferral,
   kAnnouncement,  // The AttachmentMessage of a host's MessageType::kAnnouncement.
   kCloseNotices,

@@ -59,6 +59,17 @@ tunnel::Buffer TestFlow::EncapsulateOutbound(Bytes packet, CoarseTime send_time)
   return datagram;
 }
 
+tunnel::Buffer TestFlow::EncapsulateCopy(Bytes packet, uint32_t age_us, bool is_first_data) const {
+  tunnel::AttachedHeader header{
+      .hop = {.flags = tunnel::HopHeader::kCopyFlag, .slice = binding.slice, .age_us = age_us},
+      .attachment = attachment};
+  header.SetMarks({.is_first_data = is_first_data});
+  tunnel::Buffer datagram;
+  tunnel::AppendAttachedDatagram(tunnel::Type::kOutbound, header, GetLocation().key, packet,
+                                 datagram);
+  return datagram;
+}
+
 tunnel::Buffer TestFlow::EncapsulateInbound(Bytes packet) const {
   tunnel::Buffer datagram;
   tunnel::AppendInboundDatagram(

@@ -72,11 +72,6 @@ void ScriptedReplica::CommitLog(ScriptedReplica* buddy) {
   RunFor();
 }
 
-void ScriptedReplica::ConfirmEpoch() {
-  log.confirmation_time = now;
-  RunFor();
-}
-
 void ScriptedReplica::InstallSnapshot(ScriptedReplica& owner) {
   slice.StartStaging(now);
   for (const auto reader = owner.slice.StartSnapshot(); !reader->IsFinished();) {

@@ -50,8 +50,6 @@ class ScriptedReplica : private SliceOutput {
   void StartOwning(replication::OwnershipCause cause = replication::OwnershipCause::kCreation);
   // Commits the log, after applying its new records to `buddy` if that is not null.
   void CommitLog(ScriptedReplica* buddy = nullptr);
-  // Confirms the epoch as a read of the store does, and polls.
-  void ConfirmEpoch();
   void InstallSnapshot(ScriptedReplica& owner);
   // Polls at once, and then at every deadline within `duration`.
   void RunFor(Duration duration = 0s);
@@ -75,7 +73,6 @@ class ScriptedReplica : private SliceOutput {
   Time now;
   quota::FakeLog log;
   bool has_lease = true;
-  bool is_connected = false;
   fastpath::VmLocation vm_location;  // Of every VM.
   Random random{1};
   nat::Arena arena;
@@ -100,7 +97,6 @@ class ScriptedReplica : private SliceOutput {
  private:
   void PullIdleBuddysReport();
 
-  bool IsConnected() const override { return is_connected; }
   bool HasLease(Time /*now*/) const override { return has_lease; }
   void SendEgress(Bytes packet, tunnel::TransitHistory /*history*/) override {
     egress.emplace_back(packet::ParsePacket(packet));
