@@ -10,7 +10,6 @@
 #include "config/vm_changes.h"
 #include "io/netlink_socket.h"
 #include "io/network_interface.h"
-#include "io/route_lookup.h"
 #include "io/socket_address.h"
 #include "os/file.h"
 #include "os/network_namespace.h"
@@ -72,14 +71,22 @@ absl::Status CheckInterface(std::string_view key, const std::string& name, size_
 
 // A shard neither fragments nor answers a VM's packet that exceeds the MTU of its uplink.
 absl::Status CheckShardUplink(const ShardConfig& config) {
-  std::string name = config.uplink.interface;
-  if (name.empty()) {
-    ASSIGN_OR_RETURN(io::NetlinkSocket netlink, io::NetlinkSocket::Open());
-    const absl::StatusOr<io::Route> route = io::FindRoute(netlink, config.uplink.lookup_address);
-    if (!route.ok()) return absl::OkStatus();  // A shard may start before it has the route.
-    name = route->GetInterfaceName();
-  }
+  const std::string name = FindUplinkInterface(config.uplink);
+  if (name.empty()) return absl::OkStatus();  // A shard may start before it has the route.
   return CheckInterface("uplink.interface", name, config.core.slice.nat.tunnel_mtu);
+}
+
+absl::StatusOr<Warnings> CheckXdp(const NodeSettings& node, const UplinkSettings& uplink) {
+  const absl::StatusOr<std::string> underlay_name = io::FindInterfaceOfAddress(node.listen.address);
+  if (!underlay_name.ok()) return Warnings();
+  ASSIGN_OR_RETURN(Warnings warnings, CheckXdpInterfaces(*underlay_name, uplink.interface));
+  if (const std::string name = FindUplinkInterface(uplink);
+      uplink.interface.empty() && !name.empty() && name != *underlay_name) {
+    warnings.push_back(fmt::format(
+        "the route to the internet uses {}, on which XDP runs only if it is uplink.interface",
+        name));
+  }
+  return warnings;
 }
 
 absl::Status CheckNode(const NodeSettings& node, size_t underlay_mtu) {
@@ -116,7 +123,7 @@ absl::Status CheckLocalAddress(std::string_view key, Endpoint endpoint) {
       "{}: {} is not an address of this machine", key, ToString(endpoint.address));
 }
 
-absl::Status CheckMachine(const ShardConfig& config) {
+absl::StatusOr<Warnings> CheckMachine(const ShardConfig& config) {
   RETURN_IF_ERROR(CheckNode(config.node, config.core.link.underlay_mtu));
   RETURN_IF_ERROR(CheckShardUplink(config));
   for (const auto& [key, path] : {std::pair("etcd.ca_file", config.etcd.ca_file),
@@ -124,25 +131,28 @@ absl::Status CheckMachine(const ShardConfig& config) {
                                   std::pair("etcd.key_file", config.etcd.key_file)}) {
     if (!path.empty()) RETURN_IF_ERROR(AddKey(key, os::ReadFile(path).status()));
   }
-  return CheckDirectory("flow_log.directory", config.flow_log.directory);
+  RETURN_IF_ERROR(CheckDirectory("flow_log.directory", config.flow_log.directory));
+  return CheckXdp(config.node, config.uplink);
 }
 
-absl::Status CheckMachine(const RouterConfig& config) {
+absl::StatusOr<Warnings> CheckMachine(const RouterConfig& config) {
   RETURN_IF_ERROR(CheckNode(config.node, config.fabric.link.underlay_mtu));
   if (const std::string& name = config.uplink_route.interface; !name.empty())
     RETURN_IF_ERROR(CheckInterface("uplink.interface", name, /*min_mtu=*/0));
   const auto& network_namespace = config.uplink.network_namespace;
   RETURN_IF_ERROR(AddKey("uplink.network_namespace",
                          os::RunInNetworkNamespace(network_namespace, absl::OkStatus)));
-  return os::RunInNetworkNamespace(network_namespace,
-                                   [&] { return CheckTunDevice(config.uplink.name); });
+  RETURN_IF_ERROR(os::RunInNetworkNamespace(network_namespace,
+                                            [&] { return CheckTunDevice(config.uplink.name); }));
+  return CheckXdp(config.node, config.uplink_route);
 }
 
-absl::Status CheckMachine(const HostConfig& config) {
+absl::StatusOr<Warnings> CheckMachine(const HostConfig& config) {
   RETURN_IF_ERROR(CheckNode(config.node, config.core.link.underlay_mtu));
   ASSIGN_OR_RETURN(const VmChanges changes, VmChanges::Load(config.vm_changes_file));
   // A VM's missing network namespace is no error: the agent starts without that device.
-  return ValidateVms(config.core.id, changes.ApplyTo(config.vms));
+  RETURN_IF_ERROR(ValidateVms(config.core.id, changes.ApplyTo(config.vms)));
+  return Warnings();
 }
 
 }  // namespace shardnat::config

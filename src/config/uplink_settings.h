@@ -20,4 +20,8 @@ struct UplinkSettings {
 
 UplinkSettings ReadUplinkSettings(TomlReader& reader);
 
+// Returns `settings.interface`, or else the interface of the current route to the internet, or else
+// an empty string.
+std::string FindUplinkInterface(const UplinkSettings& settings);
+
 }  // namespace shardnat::config

@@ -75,8 +75,9 @@ absl::Status CheckNode(const Context& context, const config::Source& source) {
   ASSIGN_OR_RETURN(auto config, LoadValidConfig<LoadConfig>(source));
   std::vector<std::string> skipped_checks;
   const absl::Status locality = config::CheckLocalAddress("listen", config.node.listen);
+  config::Warnings warnings;
   if (locality.ok()) {
-    RETURN_IF_ERROR(config::CheckMachine(config));
+    ASSIGN_OR_RETURN(warnings, config::CheckMachine(config));
     RETURN_IF_ERROR(CheckUnitSandbox(config.node.name, source.path, config.node.document,
                                      ListWrittenDirectories(config)));
   } else {
@@ -99,9 +100,9 @@ absl::Status CheckNode(const Context& context, const config::Source& source) {
     }
   }
   if (GetAdminOptions(config.node).ExposesToken()) {
-    fmt::print(stderr,
-               "warning: without admin.certificate_file, tokens cross the network unencrypted\n");
+    warnings.emplace_back("without admin.certificate_file, tokens cross the network unencrypted");
   }
+  for (const std::string& warning : warnings) fmt::print(stderr, "warning: {}\n", warning);
   std::string text = fmt::format("The configuration of {} is valid.", config.node.name);
   for (const std::string& check : skipped_checks) text += fmt::format("\nNot checked: {}.", check);
   context.PrintResult(
@@ -140,7 +141,7 @@ void AddProcessCommands(CLI::App& group) {
       AddCommand(group, "run", "Run in the foreground; SIGHUP reloads, SIGTERM shuts down",
                  [source](const Context&) {
                    ASSIGN_OR_RETURN(const auto config, LoadValidConfig<LoadConfig>(*source));
-                   RETURN_IF_ERROR(config::CheckMachine(config));
+                   RETURN_IF_ERROR(config::CheckMachine(config).status());
                    return RunNode<NodeServer>(*source);
                  });
   CLI::App& check = AddCommand(

@@ -1,0 +1,83 @@
+#include "io/link_lookup.h"
+
+#include <arpa/inet.h>
+#include <net/if.h>
+// After <net/if.h>, with which it conflicts otherwise.
+#include <linux/if_bonding.h>
+#include <linux/if_ether.h>
+#include <linux/rtnetlink.h>
+
+#include "base/status.h"
+#include "io/netlink_socket.h"
+
+namespace shardnat::io {
+namespace {
+
+// Returns 0 if the attribute is missing.
+template <typename Number>
+Number ReadNumber(Bytes attributes, uint16_t type) {
+  const Bytes value = FindAttribute(attributes, type);
+  return value.size() == sizeof(Number) ? LoadUnaligned<Number>(value.data()) : 0;
+}
+
+std::string_view ReadString(Bytes attributes, uint16_t type) {
+  const std::string_view value = AsStringView(FindAttribute(attributes, type));
+  return value.substr(0, value.find('\0'));
+}
+
+Link ParseLink(const nlmsghdr& reply) {
+  const Bytes attributes = GetAttributes(reply, sizeof(ifinfomsg));
+  const Bytes xdp = FindAttribute(attributes, IFLA_XDP);
+  Link link{.index = static_cast<uint32_t>(
+                static_cast<const ifinfomsg*>(mnl_nlmsg_get_payload(&reply))->ifi_index),
+            .name = std::string(ReadString(attributes, IFLA_IFNAME)),
+            .mtu = ReadNumber<uint32_t>(attributes, IFLA_MTU),
+            .xdp_program_id = ReadNumber<uint32_t>(xdp, IFLA_XDP_PROG_ID),
+            .has_generic_xdp = ReadNumber<uint8_t>(xdp, IFLA_XDP_ATTACHED) == XDP_ATTACHED_SKB};
+  const Bytes info = FindAttribute(attributes, IFLA_LINKINFO);
+  const std::string_view kind = ReadString(info, IFLA_INFO_KIND);
+  const Bytes data = FindAttribute(info, IFLA_INFO_DATA);
+  if (kind == "vlan" && ReadNumber<uint16_t>(data, IFLA_VLAN_PROTOCOL) == htons(ETH_P_8021Q) &&
+      FindAttribute(attributes, IFLA_LINK_NETNSID).empty()) {
+    link.vlan_id = ReadNumber<uint16_t>(data, IFLA_VLAN_ID);
+    link.vlan_parent_index = ReadNumber<uint32_t>(attributes, IFLA_LINK);
+  }
+  if (kind == "bond") {
+    link.is_bond = true;
+    link.bond_mode = ReadNumber<uint8_t>(data, IFLA_BOND_MODE);
+    link.bond_hash_policy = ReadNumber<uint8_t>(data, IFLA_BOND_XMIT_HASH_POLICY);
+    link.accepts_backup_members = ReadNumber<uint8_t>(data, IFLA_BOND_ALL_SLAVES_ACTIVE) != 0;
+  }
+  link.is_backup_member = ReadString(info, IFLA_INFO_SLAVE_KIND) == "bond" &&
+                          ReadNumber<uint8_t>(FindAttribute(info, IFLA_INFO_SLAVE_DATA),
+                                              IFLA_BOND_SLAVE_STATE) == BOND_STATE_BACKUP;
+  return link;
+}
+
+}  // namespace
+
+absl::StatusOr<LinkStack> FindLinkStack(const std::string& name) {
+  ASSIGN_OR_RETURN(NetlinkSocket netlink, NetlinkSocket::Open());
+  LinkStack stack;
+  const auto read_device = [&](const nlmsghdr& reply) { stack.device = ParseLink(reply); };
+  mnl_attr_put_strz(netlink.BeginRequest(RTM_GETLINK, 0, ifinfomsg{}), IFLA_IFNAME, name.c_str());
+  RETURN_IF_ERROR(netlink.SendRequest("cannot find device " + name, read_device));
+  if (stack.device.vlan_id != 0) {
+    stack.vlan_id = stack.device.vlan_id;
+    netlink.BeginRequest(RTM_GETLINK, 0,
+                         ifinfomsg{.ifi_index = static_cast<int>(stack.device.vlan_parent_index)});
+    RETURN_IF_ERROR(netlink.SendRequest("cannot find the parent of " + name, read_device));
+  }
+  if (!stack.device.is_bond) {
+    stack.receivers = {stack.device};
+    return stack;
+  }
+  mnl_attr_put_u32(netlink.BeginRequest(RTM_GETLINK, NLM_F_DUMP, ifinfomsg{}), IFLA_MASTER,
+                   stack.device.index);
+  RETURN_IF_ERROR(netlink.SendRequest(
+      "cannot list the members of " + stack.device.name,
+      [&](const nlmsghdr& reply) { stack.receivers.push_back(ParseLink(reply)); }));
+  return stack;
+}
+
+}  // namespace shardnat::io
