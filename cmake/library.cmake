@@ -48,6 +48,10 @@ function(shardnat_add_library name)
     if(arg_TEST_HEADER)
       target_sources(${name}_test PRIVATE ${test_sources})
       target_precompile_headers(${name}_test PRIVATE "<${arg_TEST_HEADER}>")
+      # Otherwise clang refuses a precompiled header that ccache has kept from another checkout.
+      target_compile_options(
+        ${name}_test PRIVATE "$<$<CXX_COMPILER_ID:Clang>:SHELL:-Xclang -fno-pch-timestamp>")
+      shardnat_export_compile_commands(${name}_test SOURCES ${test_sources} DEPENDS ${test_depends})
     else()
       shardnat_add_unity_sources(${name}_test SOURCES ${test_sources} DEPENDS ${test_depends})
     endif()
@@ -64,5 +68,18 @@ function(shardnat_add_library name)
         ENVIRONMENT "GTEST_TOTAL_SHARDS=${arg_TEST_PART_COUNT};GTEST_SHARD_INDEX=${index}")
     endforeach()
     add_dependencies(unit_tests ${name}_test)
+  endif()
+endfunction()
+
+# shardnat_add_benchmark(NAME DEPENDS target... TEST_ARGUMENTS argument...)
+#
+# Defines NAME_benchmark from main.cc of the current directory, and a test that runs it briefly with
+# TEST_ARGUMENTS, so that it keeps up with the code.
+function(shardnat_add_benchmark name)
+  cmake_parse_arguments(PARSE_ARGV 1 arg "" "" "DEPENDS;TEST_ARGUMENTS")
+  if(BUILD_TESTING)
+    add_executable(${name}_benchmark main.cc)
+    target_link_libraries(${name}_benchmark PRIVATE ${arg_DEPENDS})
+    add_test(NAME ${name}_benchmark COMMAND ${name}_benchmark ${arg_TEST_ARGUMENTS})
   endif()
 endfunction()

@@ -36,8 +36,16 @@ function(shardnat_add_unity_sources target)
       target_sources(${target} PRIVATE "${batch_file}")
     endif()
   endforeach()
+  shardnat_export_compile_commands(${ARGV})
+endfunction()
 
-  # Never built. It gives clang-tidy a compile command for each source by itself.
+# shardnat_export_compile_commands(TARGET SOURCES source... DEPENDS target...)
+#
+# Gives clang-tidy a compile command for each source by itself instead of those of TARGET, so that
+# it also finds missing includes. They belong to a target that is never built.
+function(shardnat_export_compile_commands target)
+  cmake_parse_arguments(PARSE_ARGV 1 arg "" "" "SOURCES;DEPENDS")
+  set_target_properties(${target} PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
   add_library(${target}_sources OBJECT EXCLUDE_FROM_ALL ${arg_SOURCES})
   target_link_libraries(${target}_sources PRIVATE ${arg_DEPENDS})
   target_compile_definitions(${target}_sources

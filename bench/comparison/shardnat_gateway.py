@@ -9,8 +9,8 @@ from typing import Any
 
 from . import addresses
 from .generator import LANE_COUNT
-from .testbed import (BINARY_DIRECTORY, BenchmarkError, Testbed, connect_namespaces, run_command,
-                      wait_until)
+from .testbed import (BINARY_DIRECTORY, BenchmarkError, Namespace, Testbed, connect_namespaces,
+                      run_command, wait_until)
 
 SHARDNAT = BINARY_DIRECTORY / "shardnat"
 PORT = 7400
@@ -75,6 +75,8 @@ class Cluster:
         if self._options.has_router:
             self.nodes[ROUTER].set_sysctls({"net.ipv4.ip_forward": 1})
             self._start_node(ROUTER, ["uplink.device=uplink"])
+        else:
+            self._start_bgp_sessions()
         prefixes = addresses.PUBLIC_PREFIX.subnets(new_prefix=self._options.prefix_length)
         for name in self.shard_names:
             settings = [f"listen={self.addresses[name]}:{PORT}", f"prefix={next(prefixes)}",
@@ -86,6 +88,22 @@ class Cluster:
                    "the nodes to start")
         self.run_command("shard", "add", *self.shard_names)
         wait_until(self._check_health, "a healthy cluster")
+
+    def _start_bgp_sessions(self) -> None:
+        """A shard needs a session to take slices. The switch's routes are static."""
+        for name, node in self.nodes.items():
+            self._start_bird(f"{name}-bird", node, self.addresses[name],
+                             f"neighbor {SWITCH_ADDRESS} internal; connect delay time 1;")
+        self._start_bird("switch-bird", self.switch, SWITCH_ADDRESS,
+                         "neighbor range 10.0.0.0/24 internal;")
+
+    def _start_bird(self, name: str, namespace: Namespace, address: str, options: str) -> None:
+        config_file = self._testbed.directory / f"{name}.conf"
+        config_file.write_text(
+            f"router id {address}; protocol device {{}} protocol bgp {{ local {address} as 65000; "
+            f"{options} connect retry time 1; ipv4 {{ import none; export none; }}; }}")
+        self._testbed.start_process(name, namespace, [
+            "bird", "-f", "-c", config_file, "-s", config_file.with_suffix(".control")])
 
     def _check_health(self) -> bool:
         status = self.run_command("status")

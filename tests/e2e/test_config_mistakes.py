@@ -44,7 +44,8 @@ def test_check_refuses_missing_interfaces_small_mtus_and_long_socket_names(start
     assert result.returncode == 1 and "veth allows at most 3506 with XDP" in result.stderr
     cluster.run_in("shard-0", "ip", "route", "replace", "default", "dev", "eth1")
     result = run_check(cluster, "shard-0")
-    assert result.returncode == 0 and "warning: the route to the internet uses eth1" in result.stderr
+    assert result.returncode == 0
+    assert "warning: the route to the internet uses eth1" in result.stderr
 
 
 def test_check_refuses_unusable_devices_and_paths(start_cluster, tmp_path):

@@ -1,2 +1,1 @@
-add_executable(flowlog_benchmark EXCLUDE_FROM_ALL main.cc)
-target_link_libraries(flowlog_benchmark PRIVATE shardnat::flowlog)
+shardnat_add_benchmark(flowlog DEPENDS shardnat::flowlog TEST_ARGUMENTS log 25000)

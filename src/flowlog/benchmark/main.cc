@@ -1,11 +1,12 @@
-// Usage: flowlog_benchmark DIRECTORY
-// Logs 100 million events, whose times end now and follow a shard's peak rate, and prints their
-// cost.
+// Usage: flowlog_benchmark DIRECTORY [EVENT_COUNT]
+// Logs events, by default 100 million, whose times end now and follow a shard's peak rate, and
+// prints their cost.
 
 #include <fmt/core.h>
 
 #include <ctime>
 
+#include "absl/strings/numbers.h"
 #include "base/check.h"
 #include "base/random.h"
 #include "flowlog/flow_log.h"
@@ -14,7 +15,6 @@
 namespace shardnat::flowlog {
 namespace {
 
-constexpr int64_t kEventCount = 100'000'000;
 constexpr int64_t kEventsPerBatch = 12'500;  // One batch for each coverage report.
 constexpr Ipv4Prefix kPrefix{Ipv4Address::FromOctets(198, 18, 0, 0), 27};
 
@@ -28,14 +28,15 @@ nat::FlowEvent DrawEvent(Random& random, EventKind kind) {
   return {.kind = kind, .public_endpoint = {{kPrefix.base.value + address_offset}, port}};
 }
 
-void WriteLog(const std::filesystem::path& directory) {
+void WriteLog(const std::filesystem::path& directory, uint64_t event_count) {
   EventPrinter printer;
   const auto log = FlowLog::Start({.directory = directory}, ShardId{0}, 1, printer).value();
   nat::FlowEventSink& sink = *log->GetSink(0);
   Random random(1);
-  const Time start = os::ReadClock() - kEventCount / kEventsPerBatch * nat::kCoverageReportInterval;
+  const Time start = os::ReadClock() - static_cast<int64_t>(event_count) / kEventsPerBatch *
+                                           nat::kCoverageReportInterval;
   Time now = start;
-  for (uint64_t count = 0; count < kEventCount; count += kEventsPerBatch) {
+  for (uint64_t count = 0; count < event_count; count += kEventsPerBatch) {
     for (int index = 0; index < kEventsPerBatch; index += 2) {
       sink.ReportFlowEvent(now, DrawEvent(random, EventKind::kCreated));
       sink.ReportFlowEvent(now, DrawEvent(random, EventKind::kDeleted));
@@ -54,11 +55,12 @@ void WriteLog(const std::filesystem::path& directory) {
 }  // namespace shardnat::flowlog
 
 int main(int argc, char** argv) {
-  if (argc != 2) {
-    fmt::print(stderr, "Usage: flowlog_benchmark DIRECTORY\n");
+  uint64_t event_count = 100'000'000;
+  if (argc < 2 || argc > 3 || (argc == 3 && !absl::SimpleAtoi(argv[2], &event_count))) {
+    fmt::print(stderr, "Usage: flowlog_benchmark DIRECTORY [EVENT_COUNT]\n");
     return 1;
   }
-  shardnat::flowlog::WriteLog(argv[1]);
+  shardnat::flowlog::WriteLog(argv[1], event_count);
   fmt::print("{:.1f} ns of CPU for each event\n",
-             1e9 * std::clock() / CLOCKS_PER_SEC / shardnat::flowlog::kEventCount);
+             1e9 * std::clock() / CLOCKS_PER_SEC / static_cast<double>(event_count));
 }

@@ -1,3 +1,3 @@
 find_package(benchmark REQUIRED)
-add_executable(nat_benchmark EXCLUDE_FROM_ALL main.cc)
-target_link_libraries(nat_benchmark PRIVATE benchmark::benchmark_main shardnat::nat_testing)
+shardnat_add_benchmark(nat DEPENDS benchmark::benchmark_main shardnat::nat_testing
+                       TEST_ARGUMENTS --benchmark_min_time=0.01)

@@ -1,3 +1,3 @@
 find_package(benchmark REQUIRED)
-add_executable(slice_benchmark EXCLUDE_FROM_ALL main.cc)
-target_link_libraries(slice_benchmark PRIVATE benchmark::benchmark_main shardnat::slice_testing)
+shardnat_add_benchmark(slice DEPENDS benchmark::benchmark_main shardnat::slice_testing
+                       TEST_ARGUMENTS --benchmark_min_time=0.01)

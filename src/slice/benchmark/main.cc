@@ -127,6 +127,7 @@ void TranslateEstablishedPackets(benchmark::State& state) {
   while (flows.size() < kSessionCount) {
     pair.OpenFlows(batch);
     flows.insert(flows.end(), batch.begin(), batch.end());
+    pair.AdvanceTime(1ms);  // A slice releases a limited number of first packets between two polls.
   }
   std::shuffle(flows.begin(), flows.end(), Random(3));
   size_t offset = 0;

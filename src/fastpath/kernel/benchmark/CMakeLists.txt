@@ -1,4 +1,3 @@
 find_package(benchmark REQUIRED)
-add_executable(fastpath_benchmark EXCLUDE_FROM_ALL main.cc)
-target_link_libraries(fastpath_benchmark PRIVATE benchmark::benchmark_main
-                                                 shardnat::fastpath_kernel_testing)
+shardnat_add_benchmark(fastpath DEPENDS benchmark::benchmark_main shardnat::fastpath_kernel_testing
+                       TEST_ARGUMENTS --benchmark_filter=/1/)

@@ -60,7 +60,8 @@ void DropUnsolicited(benchmark::State& state) {
 void AnswerProbe(benchmark::State& state) {
   TimeProgram(state, XDP_TX, [](const TestFlow&) {
     tunnel::Buffer probe;
-    tunnel::AppendProbe({}, 1, GetTestKey().id, GetTestKey().probe_key, probe);
+    tunnel::AppendProbe(tunnel::GetRouterPath(kTestRouter), 1, GetTestKey().id,
+                        GetTestKey().probe_key, probe);
     return BuildTunnelFrame(probe);
   });
 }
