@@ -25,7 +25,10 @@ json CountReadyNodes(const std::vector<NodeStatus>& nodes) {
 
 json ListFailedNodes(const operations::ClusterStatus& status) {
   json nodes = json::array();
-  if (!status.store_error.empty()) nodes.push_back({{"id", "etcd"}, {"state", "down"}});
+  if (!status.store_error.empty()) {
+    nodes.push_back(
+        {{"id", "etcd"}, {"state", status.IsStoreAvailable() ? "unreachable" : "down"}});
+  }
   for (const NodeStatus* node : status.GetNodes()) {
     if (node->IsReady()) continue;
     nodes.push_back({{"id", node->name}, {"state", node->IsReachable() ? "not ready" : "down"}});
@@ -44,9 +47,10 @@ json OverviewBuilder::AddSample(const Sample& sample) {
   const operations::ClusterStatus& status = sample.status;
   json overview = ToJson(status);
   KeepFields(overview["shards"], {"id", "state", "ready", "evacuating", "safe_to_stop", "prefix",
-                                  "failure_domain", "refused"});
-  KeepFields(overview["slices"], {"prefix", "native_shard", "owner", "buddy", "protected", "routed",
-                                  "problem", "session_count", "port_utilization"});
+                                  "failure_domain", "refused", "is_refused_known"});
+  KeepFields(overview["slices"],
+             {"prefix", "native_shard", "owner", "buddy", "protected", "routed", "problem",
+              "session_count", "port_utilization", "closed_seconds"});
   for (json& shard : overview["shards"]) {
     const ShardId id = ParseShardId(shard["id"].get<std::string>()).value();
     shard["progress"] = UpdateProgress(status, *status.FindShard(id));
@@ -86,7 +90,7 @@ void OverviewBuilder::AddProblemDurations(Time now, json& problems) {
 
 json OverviewBuilder::UpdateProgress(const operations::ClusterStatus& status,
                                      const operations::ShardStatus& shard) {
-  if (shard.is_drained || (!shard.is_draining && !(shard.is_evacuating && shard.HoldsSlices()))) {
+  if (shard.is_drained || (!shard.is_draining && !(shard.is_evacuating && !shard.IsSafeToStop()))) {
     peak_work_.erase(shard.id);
     return nullptr;
   }

@@ -41,7 +41,7 @@ TEST_F(OverviewBuilderTest, RateIgnoresTheCountersOfAnotherIncarnation) {
   AddSample();
   node.report["incarnation"] = 2;
   node.counters["session_created"] = 5000;
-  EXPECT_EQ(AddSample()["traffic"]["new_flows"], json({5, 0}));
+  EXPECT_EQ(AddSample()["traffic"]["new_flows"], json({5, nullptr}));
 }
 
 TEST_F(OverviewBuilderTest, FailoverOutlastsHandoffsAndTheShardsOwnList) {
@@ -59,13 +59,13 @@ TEST_F(OverviewBuilderTest, FailoverOutlastsHandoffsAndTheShardsOwnList) {
 }
 
 TEST_F(OverviewBuilderTest, LatestRefusalOutranksLargerEarlierOnes) {
-  auto& tenants = sample_.tenants.tenants;
+  auto& refusals = sample_.tenants.refusals_by_shard;
   for (uint32_t id = 1; id <= 30; ++id) {
-    tenants[TenantId{id}] = {.session_count = 100 - id, .refused = {{"session_cap", 100 - id}}};
+    sample_.tenants.tenants[TenantId{id}] = {.session_count = 100 - id};
+    refusals["shard-0"][TenantId{id}] = {{"session_cap", 100 - id}};
   }
-  sample_.tenants.reporting_shards[SliceId{0}] = "shard-0";
   AddSample();
-  ++tenants[TenantId{30}].refused["session_cap"];
+  ++refusals["shard-0"][TenantId{30}]["session_cap"];
   const json ranking = AddSample()["tenants"];
   EXPECT_EQ(ranking["rows"][0]["id"], 30);
   EXPECT_EQ(ranking["rows"][0]["refusal_age_s"], 0);
@@ -73,9 +73,31 @@ TEST_F(OverviewBuilderTest, LatestRefusalOutranksLargerEarlierOnes) {
   EXPECT_EQ(ranking["unlisted_refused_count"], 19);
 
   // The counts that a new owner has from earlier are no new refusals.
-  sample_.tenants.reporting_shards[SliceId{0}] = "shard-1";
-  ++tenants[TenantId{29}].refused["session_cap"];
+  ++refusals["shard-1"][TenantId{29}]["session_cap"];
   EXPECT_EQ(AddSample()["tenants"]["rows"][0]["id"], 30);
+}
+
+TEST_F(OverviewBuilderTest, RefusalsOutlastTheShardThatCountedThem) {
+  auto& refusals = sample_.tenants.refusals_by_shard;
+  refusals = {{"shard-0", {{TenantId{1}, {{"session_cap", 5}}}}}, {"shard-1", {}}};
+  AddSample();
+  refusals.erase("shard-0");
+  EXPECT_EQ(AddSample()["tenants"]["rows"][0]["refused"], json({{"session_cap", 5}}));
+  refusals["shard-0"] = {};  // It has restarted.
+  refusals["shard-1"][TenantId{1}] = {{"session_cap", 2}};
+  const json row = AddSample()["tenants"]["rows"][0];
+  EXPECT_EQ(row["refused"], json({{"session_cap", 7}}));
+  EXPECT_EQ(row["refusal_age_s"], 0);
+}
+
+TEST_F(OverviewBuilderTest, TrafficIsUnknownWhileNothingAnswers) {
+  AddSample();
+  sample_.status.store_error = "no quorum";
+  sample_.status.shards[0].node = {.name = "shard-0", .error = "cannot connect"};
+  const json traffic = AddSample()["traffic"];
+  EXPECT_EQ(traffic["sessions"], json({0, nullptr}));
+  EXPECT_EQ(traffic["refusals"], json::array({nullptr}));
+  EXPECT_EQ(traffic.value("are_rates_complete", true), false);
 }
 
 TEST_F(OverviewBuilderTest, DrainIsHalfDoneWhenOnlyItsSessionsHaveEnded) {
@@ -97,7 +119,7 @@ TEST_F(OverviewBuilderTest, DrainHasNoProgressWhileAnOwnerIsSilent) {
 }
 
 TEST_F(OverviewBuilderTest, OnlyTheReasonWhoseCountHasRisenIsTheLatest) {
-  CounterMap& refused = sample_.tenants.tenants[TenantId{1}].refused;
+  CounterMap& refused = sample_.tenants.refusals_by_shard["shard-0"][TenantId{1}];
   refused = {{"rate_limit", 5}, {"session_cap", 5}};
   AddSample();
   ++refused["rate_limit"];

@@ -2,31 +2,32 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 namespace shardnat::dashboard {
 
 using nlohmann::json;
 
 void TenantRanking::UpdateRefusals(const Sample& sample) {
-  // Each replica has its own counts, so a sum also changes when a slice changes its owner.
-  const bool are_sums_comparable = reporting_shards_ == sample.tenants.reporting_shards;
-  reporting_shards_ = sample.tenants.reporting_shards;
-  std::map<TenantId, Refusals> updated;
-  for (const auto& [tenant, usage] : sample.tenants.tenants) {
-    uint64_t count = 0;
-    for (const auto& [reason, reason_count] : usage.refused) count += reason_count;
-    if (count == 0) continue;
-    Refusals& previous = refusals_[tenant];
-    std::vector<std::string> reasons;
-    for (const auto& [reason, reason_count] : usage.refused) {
-      if (are_sums_comparable && reason_count > previous.counts_by_reason[reason]) {
-        reasons.push_back(reason);
+  for (const auto& [shard, report] : sample.tenants.refusals_by_shard) {
+    // The refusals in a shard's first report can have any age.
+    const auto [last_report, is_first_report] = last_reports_.try_emplace(shard);
+    for (const auto& [tenant, counts] : report) {
+      for (const auto& [reason, count] : counts) {
+        const uint64_t increase = count - std::min(count, last_report->second[tenant][reason]);
+        if (increase == 0) continue;
+        Refusals& refusals = refusals_[tenant];
+        refusals.count += increase;
+        refusals.counts_by_reason[reason] += increase;
+        if (is_first_report) continue;
+        if (std::exchange(refusals.last_time, sample.time) != sample.time) {
+          refusals.latest_reasons.clear();
+        }
+        refusals.latest_reasons.insert(reason);
       }
     }
-    updated[tenant] = {count, reasons.empty() ? previous.last_time : sample.time, usage.refused,
-                       reasons.empty() ? previous.latest_reasons : reasons};
+    last_report->second = report;
   }
-  refusals_ = std::move(updated);
 }
 
 json TenantRanking::AddSample(const Sample& sample) {
@@ -34,8 +35,8 @@ json TenantRanking::AddSample(const Sample& sample) {
   const auto& tenants = sample.tenants.tenants;
   std::vector<TenantId> refused;
   std::vector<TenantId> largest;
+  for (const auto& [tenant, refusals] : refusals_) refused.push_back(tenant);
   for (const auto& [tenant, usage] : tenants) {
-    if (refusals_.contains(tenant)) refused.push_back(tenant);
     if (usage.session_count > 0) largest.push_back(tenant);
   }
   std::ranges::stable_sort(refused, std::greater(), [this](TenantId tenant) {
@@ -53,15 +54,18 @@ json TenantRanking::AddSample(const Sample& sample) {
   json rows = json::array();
   size_t unlisted_count = refused.size();
   for (const TenantId tenant : listed) {
-    const operations::TenantUsage& usage = tenants.at(tenant);
-    const std::optional<uint64_t> cap = usage.settings.session_cap;
     json row = {{"id", tenant},
-                {"session_count", usage.session_count},
-                {"session_cap", cap ? json(*cap) : json()},
-                {"refused", usage.refused},
+                {"session_count", 0},
+                {"refused", json::object()},
                 {"refusal_age_s", nullptr}};
+    if (const auto usage = tenants.find(tenant); usage != tenants.end()) {
+      const std::optional<uint64_t> cap = usage->second.settings.session_cap;
+      row["session_count"] = usage->second.session_count;
+      row["session_cap"] = cap ? json(*cap) : json();
+    }
     if (const auto entry = refusals_.find(tenant); entry != refusals_.end()) {
       --unlisted_count;
+      row["refused"] = entry->second.counts_by_reason;
       if (const std::optional<Time> time = entry->second.last_time) {
         row["refusal_age_s"] = ToSeconds(sample.time - *time);
         row["latest_reasons"] = entry->second.latest_reasons;

@@ -3,6 +3,7 @@
 #include <map>
 #include <nlohmann/json.hpp>
 #include <optional>
+#include <set>
 
 #include "dashboard/sample.h"
 
@@ -15,7 +16,9 @@ class TenantRanking {
 
   // Returns "rows" and "unlisted_refused_count". The most recently refused tenants come first, then
   // those of the largest that are not among them. A row's "refusal_age_s" is null until a refusal
-  // has happened between two samples. "latest_reasons" are those whose counts rose then.
+  // has happened between two samples. "latest_reasons" are those whose counts rose then. "refused"
+  // never falls, although a shard forgets its counts with a replica. A tenant that no shard reports
+  // has no "session_cap".
   nlohmann::json AddSample(const Sample& sample);
 
  private:
@@ -23,13 +26,13 @@ class TenantRanking {
     uint64_t count = 0;
     std::optional<Time> last_time;
     CounterMap counts_by_reason;
-    std::vector<std::string> latest_reasons;
+    std::set<std::string> latest_reasons;
   };
 
   void UpdateRefusals(const Sample& sample);
 
   std::map<TenantId, Refusals> refusals_;  // Only of the tenants that have some.
-  std::map<SliceId, std::string> reporting_shards_;
+  std::map<std::string, std::map<TenantId, CounterMap>> last_reports_;  // By shard.
 };
 
 }  // namespace shardnat::dashboard

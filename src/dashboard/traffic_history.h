@@ -14,7 +14,9 @@ class TrafficHistory {
   static constexpr size_t kMaxSampleCount = 300;
 
   // Returns the arrays "sessions", "new_flows", "packets" and "refusals", oldest first. The last
-  // three are per second, so the first sample adds nothing to them.
+  // three are per second, so the first sample adds nothing to them. A value to which no shard has
+  // contributed is null. "are_rates_complete" is false if the latest rates omit a shard that may
+  // hold a slice.
   nlohmann::json AddSample(const Sample& sample);
 
  private:
@@ -25,7 +27,7 @@ class TrafficHistory {
   };
 
   std::map<ShardId, ShardCounts> previous_counts_;
-  std::map<std::string, std::deque<uint64_t>> series_;
+  std::map<std::string, std::deque<nlohmann::json>> series_;
 };
 
 }  // namespace shardnat::dashboard

@@ -184,6 +184,18 @@ void AddReportedMembership(ShardMap& shards) {
   }
 }
 
+// Without a current etcd, only the agreement of both replicas shows that a record is the latest.
+void MarkUnknownSliceCounts(ClusterStatus& status) {
+  if (status.store_error.empty() && !status.IsStoreBehind()) return;
+  if (status.AreAllSlicesListed() && std::ranges::all_of(status.slices, &SliceStatus::is_protected))
+    return;
+  for (ShardStatus& shard : status.shards) {
+    if (shard.node.IsReachable()) continue;
+    shard.are_slice_counts_known = false;
+    shard.is_session_count_known = false;
+  }
+}
+
 ShardState GetShardState(const ShardStatus& shard) {
   if (!shard.node.IsReachable()) return ShardState::kDown;
   if (shard.is_drained || !shard.is_member) return ShardState::kDrained;
@@ -215,7 +227,7 @@ std::vector<const NodeStatus*> ClusterStatus::GetNodes() const {
 }
 
 size_t ClusterStatus::CountUnreportedSlices() const {
-  if (store_error.empty()) return 0;
+  if (store_error.empty() && !IsStoreBehind()) return 0;
   std::optional<size_t> slice_count;  // The least, because a shard may have missed a removal.
   for (const ShardStatus& shard : shards) {
     const auto count = shard.node.GetField<size_t>("cluster_slice_count");
@@ -224,9 +236,25 @@ size_t ClusterStatus::CountUnreportedSlices() const {
   return std::max(slice_count.value_or(0), slices.size()) - slices.size();
 }
 
+bool ClusterStatus::AreAllSlicesListed() const {
+  if (slices.empty()) return store_error.empty() && !IsStoreBehind();
+  return CountUnreportedSlices() == 0;
+}
+
 bool ClusterStatus::IsSessionCountKnown() const {
-  return std::ranges::all_of(slices, &SliceStatus::AreCountsKnown) &&
-         CountUnreportedSlices() == 0 && (store_error.empty() || !slices.empty());
+  return AreAllSlicesListed() && std::ranges::all_of(slices, &SliceStatus::AreCountsKnown);
+}
+
+NodeNames ClusterStatus::ListShardsWithStoreAccess() const {
+  NodeNames names;
+  for (const ShardStatus& shard : shards) {
+    if (shard.node.GetField<bool>("etcd_reachable")) names.insert(shard.node.name);
+  }
+  return names;
+}
+
+bool ClusterStatus::IsStoreAvailable() const {
+  return store_error.empty() || !ListShardsWithStoreAccess().empty();
 }
 
 absl::Status ClusterStatus::CheckHealth() const {
@@ -261,7 +289,7 @@ bool ClusterStatus::IsInconsistent() const {
 void ClusterStatus::AddRemainingWork(const ShardStatus& shard, bool is_drain,
                                      RemainingWork& work) const {
   work.replica_count += shard.owned_slice_count + shard.buddy_slice_count;
-  if (is_drain && CountUnreportedSlices() > 0) work.is_session_count_known = false;
+  if (is_drain && !AreAllSlicesListed()) work.is_session_count_known = false;
   for (const SliceStatus& slice : slices) {
     if ((is_drain ? slice.native_shard : slice.owner) != shard.id) continue;
     work.session_count += slice.session_count;
@@ -277,7 +305,11 @@ bool ClusterStatus::HasSuccessors() const {
 }
 
 absl::Status ClusterStatus::CheckSafeToStop(const ShardStatus& shard) const {
-  if (!shard.HoldsSlices()) return absl::OkStatus();
+  if (shard.IsSafeToStop()) return absl::OkStatus();
+  if (!shard.HoldsSlices()) {
+    return absl::UnavailableError(
+        "not safe to stop: neither it nor etcd says which slices it holds");
+  }
   return MakeError(absl::StatusCode::kUnavailable,
                    "not safe to stop: still holds slices, {} as owner and {} as buddy{}",
                    shard.owned_slice_count, shard.buddy_slice_count,
@@ -323,6 +355,7 @@ ClusterStatus BuildClusterStatus(const absl::StatusOr<store::ClusterStatePointer
   for (auto* group : {&status.routers, &status.hosts}) {
     std::ranges::sort(*group, NodeNameOrder(), &NodeStatus::name);
   }
+  MarkUnknownSliceCounts(status);
   status.problems = DetectProblems(status);
   status.is_healthy = status.CheckHealth().ok();
   return status;

@@ -70,10 +70,14 @@ struct ShardStatus {
   bool is_session_count_known = true;  // Otherwise `session_count` omits some slices.
   int owned_slice_count = 0;
   int buddy_slice_count = 0;
-  CounterMap refused;  // Refused first packets by reason.
+  // False if it is silent and may hold slices that the two counts omit, because the latest record
+  // of a slice is not known.
+  bool are_slice_counts_known = true;
+  CounterMap refused;  // Refused first packets by reason. Empty if it did not answer.
   NodeStatus node;
 
   bool HoldsSlices() const { return owned_slice_count + buddy_slice_count > 0; }
+  bool IsSafeToStop() const { return are_slice_counts_known && !HoldsSlices(); }
 };
 
 struct SliceStatus {
@@ -120,11 +124,17 @@ struct ClusterStatus {
   std::vector<const NodeStatus*> GetNodes() const;
   // How many slices `slices` lacks, because neither etcd nor a replica has answered.
   size_t CountUnreportedSlices() const;
+  // Whether `slices` has every slice of the cluster.
+  bool AreAllSlicesListed() const;
   // Whether the sum of the slices' sessions is that of the cluster.
   bool IsSessionCountKnown() const;
   // Returns kUnavailable with one of the causes, unless there are slices, each is routed and
   // protected, every running host has a path to them, and etcd has their records.
   absl::Status CheckHealth() const;
+  // The shards that report a direct path to etcd's quorum.
+  NodeNames ListShardsWithStoreAccess() const;
+  // Whether etcd answers this process or a shard.
+  bool IsStoreAvailable() const;
   // Whether etcd has answered without records that a node has seen.
   bool IsStoreBehind() const;
   // Among etcd, the shards and the routers.
@@ -135,8 +145,8 @@ struct ClusterStatus {
   void AddRemainingWork(const ShardStatus& shard, bool is_drain, RemainingWork& work) const;
   // Whether enough shards are active to take both replicas of a leaving shard's slices.
   bool HasSuccessors() const;
-  // Returns kUnavailable with the cause if `shard` holds a slice. A drained or evacuated shard does
-  // so again while a slice has no other candidate for its buddy.
+  // Returns kUnavailable with the cause if `shard` may hold a slice. A drained or evacuated shard
+  // does so again while a slice has no other candidate for its buddy.
   absl::Status CheckSafeToStop(const ShardStatus& shard) const;
 };
 

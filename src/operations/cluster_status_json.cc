@@ -11,12 +11,14 @@ using nlohmann::json;
 
 json ToNullIfEmpty(const std::string& text) { return text.empty() ? json() : json(text); }
 
+json ToNullIfUnknown(const json& value, bool is_known) { return is_known ? value : json(); }
+
 json ToJson(const NodeStatus& node) {
   json entry = node.report;
   entry["id"] = node.name;
   entry["state"] = node.IsReachable() ? "up" : "down";
   entry["error"] = ToNullIfEmpty(node.error);
-  entry["pid"] = node.pid;
+  entry["pid"] = ToNullIfUnknown(node.pid, node.pid != 0);
   return entry;
 }
 
@@ -29,12 +31,15 @@ json ToJson(const ShardStatus& shard) {
   entry.update(
       {{"state", GetName(shard.state)},
        {"evacuating", shard.is_evacuating},
-       {"safe_to_stop", !shard.HoldsSlices()},
+       {"safe_to_stop", shard.IsSafeToStop()},
        {"prefix", admin::ToStringOrNull(shard.prefix)},
        {"failure_domain", ToNullIfEmpty(shard.failure_domain)},
-       {"session_count", shard.is_session_count_known ? json(shard.session_count) : json()},
-       {"owned_slice_count", shard.owned_slice_count},
-       {"buddy_slice_count", shard.buddy_slice_count},
+       {"session_count", ToNullIfUnknown(shard.session_count, shard.is_session_count_known)},
+       {"owned_slice_count",
+        ToNullIfUnknown(shard.owned_slice_count, shard.are_slice_counts_known)},
+       {"buddy_slice_count",
+        ToNullIfUnknown(shard.buddy_slice_count, shard.are_slice_counts_known)},
+       {"is_refused_known", shard.node.IsReachable()},
        {"refused", refused}});
   return entry;
 }
@@ -53,9 +58,9 @@ json ToJson(const SliceStatus& slice) {
        {"routed", slice.is_routed},
        {"protected", slice.is_protected},
        {"problem", ToNullIfEmpty(slice.problem)},
-       {"closed_seconds", slice.AreCountsKnown() ? json(slice.closed_seconds) : json()},
-       {"port_utilization", slice.AreCountsKnown() ? json(slice.port_utilization) : json()},
-       {"session_count", slice.AreCountsKnown() ? json(slice.session_count) : json()}});
+       {"closed_seconds", ToNullIfUnknown(slice.closed_seconds, slice.AreCountsKnown())},
+       {"port_utilization", ToNullIfUnknown(slice.port_utilization, slice.AreCountsKnown())},
+       {"session_count", ToNullIfUnknown(slice.session_count, slice.AreCountsKnown())}});
   return entry;
 }
 
@@ -80,16 +85,19 @@ json ToJson(const ClusterStatus& status) {
   const bool has_loss = std::ranges::any_of(status.problems, [](const Problem& problem) {
     return problem.severity == Severity::kCritical;
   });
-  json result = {{"healthy", status.is_healthy && !has_loss},
-                 {"state", GetClusterState(status.problems)},
-                 {"problems", ToJsonArray(status.problems)},
-                 {"map_version", status.map_version},
-                 {"etcd_error", ToNullIfEmpty(status.store_error)},
-                 {"shards", json::array()},
-                 {"spare_shards", json::array()},
-                 {"slices", ToJsonArray(status.slices)},
-                 {"routers", ToJsonArray(status.routers)},
-                 {"hosts", ToJsonArray(status.hosts)}};
+  json result = {
+      {"healthy", status.is_healthy && !has_loss},
+      {"state", GetClusterState(status.problems)},
+      {"problems", ToJsonArray(status.problems)},
+      {"map_version",
+       ToNullIfUnknown(status.map_version, status.map_version > 0 || status.store_error.empty())},
+      {"are_all_slices_listed", status.AreAllSlicesListed()},
+      {"etcd_error", ToNullIfEmpty(status.store_error)},
+      {"shards", json::array()},
+      {"spare_shards", json::array()},
+      {"slices", ToJsonArray(status.slices)},
+      {"routers", ToJsonArray(status.routers)},
+      {"hosts", ToJsonArray(status.hosts)}};
   for (const ShardStatus& shard : status.shards) {
     if (shard.is_member) {
       result["shards"].push_back(ToJson(shard));

@@ -319,6 +319,29 @@ TEST_F(ClusterStatusTest, ShardCutFromEtcdIsListedUnlessEtcdIsDown) {
   EXPECT_EQ(problems[0].kind, "etcd_down");
 }
 
+TEST_F(ClusterStatusTest, EtcdThatOnlyTheOperatorCannotReachStopsNoTakeover) {
+  replies_["shard-0"]->update({{"etcd_reachable", true}});
+  replies_["shard-1"]->update({{"etcd_reachable", false}, {"etcd_relay", "shard-0"}});
+  const auto problems = BuildClusterStatus(absl::UnavailableError("timeout"), replies_).problems;
+  ASSERT_EQ(problems.size(), 2);
+  EXPECT_THAT(problems[0].message, HasSubstr("no answer to this machine"));
+  EXPECT_EQ(problems[1].kind, "shard_etcd_relayed");
+}
+
+TEST_F(ClusterStatusTest, SilentShardIsSafeToStopOnlyIfEveryRecordIsKnown) {
+  const absl::Status error = absl::UnavailableError("cannot connect");
+  replies_["shard-2"] = error;
+  EXPECT_EQ(ToJson(BuildClusterStatus(error, replies_))["shards"][2]["safe_to_stop"], true);
+  // The owner's record may be outdated, and then no shard has a record at all.
+  for (const char* silent_shard : {"shard-1", "shard-0"}) {
+    replies_[silent_shard] = error;
+    const json shard = ToJson(BuildClusterStatus(error, replies_))["shards"][2];
+    EXPECT_EQ(shard["safe_to_stop"], false);
+    EXPECT_EQ(shard["session_count"], nullptr);
+    EXPECT_EQ(shard["owned_slice_count"], nullptr);
+  }
+}
+
 TEST_F(ClusterStatusTest, DrainIsAWarningOnlyIfItCannotFinish) {
   state_->intents.Put({{.id = ShardId{0}, .membership = store::Membership::kDraining}});
   EXPECT_THAT(ListProblems(), ElementsAre("warning drain_blocked"));

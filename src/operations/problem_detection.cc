@@ -200,15 +200,26 @@ void DetectUnlistedNodes(const ClusterStatus& status, Problems& problems) {
                   "is down or cut, or a VM has left it without `shardnat vm detach`"});
 }
 
+// That etcd does not answer this process says nothing about the shards' access to it.
+std::string DescribeSilentStore(const ClusterStatus& status) {
+  if (const NodeNames shards = status.ListShardsWithStoreAccess(); !shards.empty()) {
+    return fmt::format(
+        "no answer to this machine, so commands cannot change the cluster; {} last reached it",
+        FormatNodeNames(shards));
+  }
+  const bool has_shard_report = std::ranges::any_of(
+      status.shards, [](const ShardStatus& shard) { return shard.node.IsReachable(); });
+  return has_shard_report ? "no answer, so no slice can change its owner"
+                          : "no answer to this machine, and no shard says whether it reaches etcd";
+}
+
 void DetectStoreProblems(const ClusterStatus& status, Problems& problems) {
   if (!status.store_error.empty()) {
     problems.push_back(
         {.kind = "etcd_down",
-         .message = fmt::format("etcd: no answer, so no slice can change its owner ({})",
-                                status.store_error)});
-    return;
-  }
-  if (!status.failed_store_members.empty()) {
+         .message = fmt::format("etcd: {} ({})", DescribeSilentStore(status), status.store_error)});
+    if (!status.IsStoreAvailable()) return;
+  } else if (!status.failed_store_members.empty()) {
     problems.push_back(
         {.kind = "etcd_member_down",
          .message = fmt::format("etcd: no answer through {}; the quorum has less redundancy",
@@ -259,13 +270,14 @@ void DetectMissingSlices(const ClusterStatus& status, Problems& problems) {
                         .makes_unhealthy = true});
   }
   if (!status.slices.empty()) return;
-  problems.push_back(
-      {.severity = kCritical,
-       .kind = "no_slices",
-       .message = status.store_error.empty()
-                      ? "No packet can pass until `shardnat shard add` adds a shard"
-                      : "Neither etcd nor any shard reports a slice: " + status.store_error,
-       .makes_unhealthy = true});
+  problems.push_back({.severity = kCritical,
+                      .kind = "no_slices",
+                      .message = status.AreAllSlicesListed()
+                                     ? "No packet can pass until `shardnat shard add` adds a shard"
+                                     : "Neither etcd nor any shard reports a slice: " +
+                                           (status.store_error.empty() ? "etcd has lost data"
+                                                                       : status.store_error),
+                      .makes_unhealthy = true});
 }
 
 // The loss of one router is a warning, and the loss of all is an outage.
@@ -452,7 +464,7 @@ void DetectUnfinishedOperation(const ClusterStatus& status, bool is_drain, Probl
   }
   if (problem.nodes.empty()) return;
   const std::string_view obstacle = !status.HasSuccessors() ? "until two other shards are active"
-                                    : !status.store_error.empty()  ? "without etcd"
+                                    : !status.IsStoreAvailable()   ? "without etcd"
                                     : !work.is_session_count_known ? "until each slice has an owner"
                                                                    : "";
   const std::string_view operation = is_drain ? "drain" : "evacuation";

@@ -98,13 +98,17 @@ TenantList CollectTenantUsage(OperatorClient& client, std::span<const std::strin
     if (!reply.ok()) continue;
     for (const json& slice : reply->at("slices"))
       list.reporting_shards[slice.get<SliceId>()] = name;
+    std::map<TenantId, CounterMap>& refusals = list.refusals_by_shard[name];
     for (const json& tenant : reply->at("tenants")) {
-      TenantUsage& usage = list.tenants[tenant.at("id").get<TenantId>()];
+      const auto id = tenant.at("id").get<TenantId>();
+      TenantUsage& usage = list.tenants[id];
       if (tenant.contains("session_cap"))
         usage.settings.session_cap = tenant["session_cap"].get<uint64_t>();
       usage.session_count += tenant.at("session_count").get<uint64_t>();
       usage.quarantined_port_count += tenant.at("quarantined_port_count").get<uint64_t>();
-      AddCounters(tenant.at("refused").get<CounterMap>(), usage.refused);
+      auto refused = tenant.at("refused").get<CounterMap>();
+      AddCounters(refused, usage.refused);
+      if (!refused.empty()) refusals[id] = std::move(refused);
     }
   }
   return list;

@@ -15,7 +15,8 @@ struct TenantUsage {
   store::TenantSettings settings;
   uint64_t session_count = 0;
   uint64_t quarantined_port_count = 0;
-  CounterMap refused;  // First packets by reason, as the slices' current owners have counted them.
+  CounterMap
+      refused;  // First packets by reason, as the slices' current replicas have counted them.
 };
 
 struct TenantList {
@@ -24,6 +25,8 @@ struct TenantList {
   // The prefixes of the slices whose owner did not answer, so that their usage is missing.
   std::vector<std::string> unreachable_slices;
   std::map<SliceId, std::string> reporting_shards;  // The source of each slice's usage.
+  // The terms of each TenantUsage::refused, with an entry for each shard that has answered.
+  std::map<std::string, std::map<TenantId, CounterMap>> refusals_by_shard;
 };
 
 // Asks only `shards`, so it works without etcd. Returns the tenants that have ports or refusals,

@@ -1,11 +1,12 @@
 """Faults that stop no packet at once, or that hide a node or a count from `status`."""
 
 import re
+import socket
 
 import pytest
 
 from harness.admin import read_admin_token, send_admin_request
-from harness.cluster import XDP_OPTIONS, run_command
+from harness.cluster import SERVER_ADDRESS, XDP_OPTIONS, run_command
 from harness.dashboard import open_page
 from harness.waiting import wait_until
 from test_etcd_faults import run_etcdctl
@@ -81,6 +82,51 @@ def test_slices_of_silent_replicas_are_listed_without_etcd(start_cluster):
     text = cluster.run("status").stdout
     assert "of 16 slices routed and protected, at least 0 sessions" in text
     assert "neither replica nor etcd answers" in text
+    assert [(shard["safe_to_stop"], shard["session_count"])
+            for shard in cluster.get_status()["shards"]
+            if shard["id"] in (row["owner"], row["buddy"])] == [(False, None)] * 2
+
+
+def test_dashboard_shows_neither_lost_nor_unknown_counts_as_good(start_cluster, cleanup):
+    cluster = start_cluster(shards=2, hosts=1, tenants=1)
+    page = cleanup.enter_context(open_page(cluster))
+    cluster.run("tenant", "set", 1, "--session-cap", 0)
+    cluster.run_in("vm-1-0", "ping", "-c1", "-W0.1", SERVER_ADDRESS, check=False)
+    page.wait_for_text("#tenants", "1 session_cap")
+    cluster.partition_nodes(["operator"], ["etcd-0"])
+    page.wait_for_text("#summary", "etcd unreachable")
+    assert "no slice can change" not in page.get_text("#problems")
+
+    for shard in ("shard-0", "shard-1"):
+        cluster.crash_node(shard)
+    page.wait_for_text("#totals", "Slices working\nunknown")
+    assert page.list_texts("#traffic dd") == ["unknown"] * 4
+    cluster.heal_partitions()
+    for shard in ("shard-0", "shard-1"):
+        cluster.start_node(shard)
+    wait_until(lambda: all(row["protected"] and row["routed"] and row["closed_seconds"]
+                           for row in cluster.get_status()["slices"]), "every slice is closed")
+    wait_until(lambda: page.get_text("#shards").count(" closed") == 8, "the page has that sample")
+    assert "Slices working\n0 / 8" in page.get_text("#totals")
+    assert "1 session_cap" in page.get_text("#tenants")
+
+
+def test_refusals_of_a_tenant_outlast_a_failback(start_cluster):
+    cluster = start_cluster(shards=2, hosts=1, tenants=1, settings={"failover.hold_down": "500ms"})
+    cluster.run("tenant", "set", 1, "--session-cap", 0)
+    cluster.crash_node("shard-0")
+    wait_until(lambda: cluster.get_node_status("shard-1")["owned_slice_count"] == 8, "a takeover")
+    sender = cluster.create_socket("vm-1-0", socket.SOCK_DGRAM)
+    for index in range(1, 33):
+        sender.sendto(b"x", (f"203.0.113.{index}", 9))
+
+    def count_refusals():
+        return sum(cluster.run_json("tenant", "show", 1)["refused"].values())
+
+    wait_until(lambda: count_refusals() == 32, "every datagram is refused")
+    cluster.start_node("shard-0")
+    cluster.wait_for_failback("shard-0")
+    assert count_refusals() == 32
 
 
 def test_drain_of_a_restarted_shard_is_blocked_and_its_sessions_unknown(start_cluster,

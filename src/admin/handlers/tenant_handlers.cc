@@ -43,6 +43,30 @@ absl::StatusOr<OwnedSlices> SelectOwnedSlices(server::ShardServer& node, const j
   return slices;
 }
 
+// Each replica counts the refusals of its own time as the owner, so every role is included.
+absl::Status AddRefusals(server::ShardServer& node, std::map<TenantId, TenantTotals>& totals) {
+  for (int index = 0; index < node.GetWorkerCount(); ++index) {
+    std::vector<SliceId> ids;
+    RETURN_IF_ERROR(node.RunOnWorker(index, [&](shard::ShardWorker& worker, Time) {
+      for (const auto& [id, hosted] : worker.GetSlices()) ids.push_back(id);
+    }));
+    for (const SliceId id : ids) {
+      std::vector<slice::TenantStatus> statuses;
+      RETURN_IF_ERROR(node.RunOnWorker(index, [&](shard::ShardWorker& worker, Time) {
+        const auto hosted = worker.GetSlices().find(id);
+        if (hosted != worker.GetSlices().end()) statuses = hosted->second->slice().ListTenants();
+      }));
+      for (const slice::TenantStatus& status : statuses) {
+        CounterMap refused;
+        status.refusals.AddTo(refused);
+        std::erase_if(refused, [](const auto& entry) { return entry.second == 0; });
+        if (!refused.empty()) AddCounters(refused, totals[status.tenant].refused);
+      }
+    }
+  }
+  return absl::OkStatus();
+}
+
 absl::StatusOr<json> ListTenants(server::ShardServer& node, const json& body) {
   ASSIGN_OR_RETURN(const OwnedSlices slices, SelectOwnedSlices(node, body));
   std::map<TenantId, TenantTotals> totals_by_tenant;
@@ -54,9 +78,9 @@ absl::StatusOr<json> ListTenants(server::ShardServer& node, const json& body) {
       TenantTotals& totals = totals_by_tenant[status.tenant];
       totals.session_count += status.ports.bound_count;
       totals.quarantined_port_count += status.ports.quarantined_count;
-      status.refusals.AddTo(totals.refused);
     }
   }
+  RETURN_IF_ERROR(AddRefusals(node, totals_by_tenant));
   store::ClusterStatePointer state;
   RETURN_IF_ERROR(node.RunOnWorker(
       0, [&](shard::ShardWorker& worker, Time) { state = worker.GetClusterState(); }));

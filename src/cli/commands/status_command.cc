@@ -38,11 +38,15 @@ std::string FormatSummary(const ClusterStatus& status) {
     healthy_count += slice.problem.empty() ? 1 : 0;
   }
   const std::string state = absl::AsciiStrToUpper(std::string(GetClusterState(status.problems)));
-  std::string text = fmt::format(
-      "{}: {} of {} slices routed and protected, {}{} sessions, map version {}",
-      state == "HEALTHY" ? "Healthy" : state, healthy_count,
-      status.slices.size() + status.CountUnreportedSlices(),
-      status.IsSessionCountKnown() ? "" : "at least ", session_count, status.map_version);
+  const size_t slice_count = status.slices.size() + status.CountUnreportedSlices();
+  std::string text =
+      fmt::format("{}: {} of {} slices routed and protected, {}{} sessions, map version {}",
+                  state == "HEALTHY" ? "Healthy" : state, healthy_count,
+                  slice_count > 0 || status.AreAllSlicesListed() ? std::to_string(slice_count)
+                                                                 : "an unknown number of",
+                  status.IsSessionCountKnown() ? "" : "at least ", session_count,
+                  FormatCountOrUnknown(status.map_version,
+                                       status.map_version > 0 || status.store_error.empty()));
   for (const operations::Problem& problem : status.problems) {
     text += fmt::format("\n  {:8}  {}", GetName(problem.severity), problem.message);
   }
@@ -55,13 +59,14 @@ std::string FormatShards(const ClusterStatus& status) {
   for (const operations::ShardStatus& shard : status.shards) {
     if (!shard.is_member && !shard.node.IsReachable()) continue;
     std::string state(shard.is_member ? GetName(shard.state) : "spare");
-    if (shard.is_evacuating) state += shard.HoldsSlices() ? ", evacuating" : ", evacuated";
-    table.AddRow({shard.node.name, state, std::to_string(shard.node.pid),
+    if (shard.is_evacuating) state += shard.IsSafeToStop() ? ", evacuated" : ", evacuating";
+    table.AddRow({shard.node.name, state, FormatCountOrUnknown(shard.node.pid, shard.node.pid != 0),
                   shard.node.GetField<std::string>("version"),
                   shard.prefix ? ToString(*shard.prefix) : "", shard.failure_domain,
-                  std::to_string(shard.owned_slice_count), std::to_string(shard.buddy_slice_count),
+                  FormatCountOrUnknown(shard.owned_slice_count, shard.are_slice_counts_known),
+                  FormatCountOrUnknown(shard.buddy_slice_count, shard.are_slice_counts_known),
                   FormatCountOrUnknown(shard.session_count, shard.is_session_count_known),
-                  FormatNonzeroCounters(shard.refused)});
+                  shard.node.IsReachable() ? FormatNonzeroCounters(shard.refused) : "unknown"});
   }
   return table.Format();
 }
@@ -89,7 +94,7 @@ std::string FormatOtherNodes(const ClusterStatus& status, bool show_all_hosts) {
     const char* state = node.IsReady() ? "ready" : "not ready";
     table.AddRow({node.name, node.IsReachable() ? state : "down", format_unless_zero(node.pid),
                   node.GetField<std::string>("version"), format_unless_zero(node.GetMapVersion()),
-                  FormatNonzeroCounters(node.drops)});
+                  node.IsReachable() ? FormatNonzeroCounters(node.drops) : "unknown"});
   };
   std::vector<std::reference_wrapper<const NodeStatus>> hosts(status.hosts.begin(),
                                                               status.hosts.end());

@@ -56,6 +56,8 @@ const sumValues = (values) =>
   values.includes(null) ? null : values.reduce((total, value) => total + value, 0);
 const formatNumber = (number) =>
   number === null ? 'unknown' : Math.round(number).toLocaleString('en-US');
+const formatLowerBound = (number, isExact, format = formatNumber) =>
+  isExact ? format(number) : number > 0 ? `≥ ${format(number)}` : 'unknown';
 const formatCount = (count, noun) => count === null ?
   `unknown ${noun}s` : `${formatNumber(count)} ${noun}${count === 1 ? '' : 's'}`;
 const formatPercent = (fraction) => fraction === null ? 'unknown' : `${(100 * fraction).toFixed(1)}%`;
@@ -95,15 +97,15 @@ function renderProblems({problems, failed_nodes: failedNodes}) {
   }));
 }
 
-// The vertical axis starts at 0.
+// The vertical axis starts at 0. A null value interrupts the line.
 function createSparkline(values) {
   const chart = document.createElementNS(SVG_NAMESPACE, 'svg');
   chart.setAttribute('viewBox', `0 0 ${Math.max(1, values.length - 1)} 1`);
   chart.setAttribute('preserveAspectRatio', 'none');
   const maximum = Math.max(1, ...values);
-  const line = chart.appendChild(document.createElementNS(SVG_NAMESPACE, 'polyline'));
-  line.setAttribute(
-      'points', values.map((value, index) => `${index},${1 - value / maximum}`).join(' '));
+  const line = chart.appendChild(document.createElementNS(SVG_NAMESPACE, 'path'));
+  line.setAttribute('d', values.map((value, index) => value === null ? '' :
+    `${(values[index - 1] ?? null) === null ? 'M' : 'L'}${index},${1 - value / maximum}`).join(''));
   return chart;
 }
 
@@ -113,8 +115,8 @@ function renderTraffic({traffic, is_session_count_known: isCountKnown}) {
   setChildren('traffic', Object.entries(labels).map(([name, label]) => {
     const values = traffic[name];
     const isWarning = name === 'refusals' && values.at(-1) > 0;
-    const qualifier = isCountKnown ? '' : '≥ ';
-    const text = values.length > 0 ? qualifier + formatNumber(values.at(-1)) : '–';
+    const isComplete = name === 'sessions' ? isCountKnown : traffic.are_rates_complete;
+    const text = values.length > 0 ? formatLowerBound(values.at(-1), isComplete) : '–';
     const tile = createElement('div', `panel ${isWarning ? 'warning' : 'info'}`,
         createElement('dt', 'secondary', label),
         createElement('dd', '', createText('span', isWarning && 'warning', text),
@@ -124,12 +126,15 @@ function renderTraffic({traffic, is_session_count_known: isCountKnown}) {
   }));
 }
 
+const isClosed = (slice) => slice.closed_seconds > 0;
+
 function renderTotals(overview) {
   const {slices, shards} = overview;
   const countReady = (items, isReady) =>
     ({ready: items.filter(isReady).length, total: items.length});
   const hasEgress = overview.problems.every((problem) => problem.kind !== 'no_egress');
-  const sliceShare = countReady(slices, (slice) => hasEgress && slice.routed && slice.protected);
+  const sliceShare = countReady(slices, (slice) =>
+    hasEgress && slice.routed && slice.protected && !isClosed(slice));
   sliceShare.total += overview.unreported_slice_count;
   const fullest = Math.max(0, ...slices.map((slice) => slice.port_utilization ?? 0));
   const shares = {
@@ -141,9 +146,12 @@ function renderTotals(overview) {
   const totals = [
     ...Object.entries(shares).filter(([, {total}]) => total > 0).map(([label, {ready, total}]) =>
       [label, `${formatNumber(ready)} / ${formatNumber(total)}`, ready < total && 'critical']),
-    ['Fullest slice', (overview.is_session_count_known ? '' : '≥ ') + formatPercent(fullest)],
-    ['Map version', overview.map_version],
+    ['Fullest slice', formatLowerBound(fullest, overview.is_session_count_known, formatPercent)],
+    ['Map version', overview.map_version ?? 'unknown'],
   ];
+  if (sliceShare.total === 0 && !overview.are_all_slices_listed) {
+    totals.unshift(['Slices working', 'unknown', 'critical']);
+  }
   setChildren('totals', totals.map(([label, value, state]) => createElement(
       'div', '', createElement('dt', 'secondary', label), createText('dd', state, value))));
 }
@@ -162,14 +170,14 @@ function createPortBar(slice) {
 
 function createSliceTable(slices) {
   const rows = slices.map((slice) => [
-    createText('span', slice.severity, slice.prefix),
+    createText('span', slice.severity, slice.prefix + (isClosed(slice) ? ' closed' : '')),
     createText('span', slice.owner !== slice.native_shard && 'warning', slice.owner),
     createText('span', !slice.protected && 'critical', slice.buddy ?? 'none'),
     formatNumber(slice.session_count),
     createElement('div', 'bars', createPortBar(slice),
         createElement('span', '', formatPercent(slice.port_utilization))),
   ]);
-  return createTable(['Slice', 'Owner', 'Buddy', 'Sessions', 'Ports'], rows, 'No slices.');
+  return createTable(['Slice', 'Owner', 'Buddy', 'Sessions', 'Ports'], rows, 'No slice is reported.');
 }
 
 const listShards = (slices, role) =>
@@ -197,13 +205,14 @@ function createProgress({progress, safe_to_stop: isSafeToStop}, state, severity)
       createText('p', severity ?? state, `${remaining.join(' and ')} left: ${verdict}`));
 }
 
-function createShardCard(shard, slices, severity, isCompact) {
+function createShardCard(shard, slices, areAllSlicesListed, severity, isCompact) {
   const state = getShardState(shard);
-  const sessionCount =
-      slices.length > 0 ? sumValues(slices.map((slice) => slice.session_count)) : null;
+  const sessionCount = slices.length > 0 && areAllSlicesListed ?
+    sumValues(slices.map((slice) => slice.session_count)) : null;
   const domain = shard.failure_domain && `domain ${shard.failure_domain}`;
   const details = [shard.prefix, formatCount(sessionCount, 'session'), domain].filter(Boolean);
-  const refusals = isCompact ? '' : formatRefusals(shard.refused);
+  const refusals =
+      isCompact ? '' : shard.is_refused_known ? formatRefusals(shard.refused) : 'unknown';
   const card = createElement('article', `panel ${state === 'down' ? state : severity ?? state}`,
       createElement('header', '', createElement('h3', '', shard.id),
           createElement('span', `badge ${state}`, state)),
@@ -217,7 +226,7 @@ function createShardCard(shard, slices, severity, isCompact) {
   return card;
 }
 
-function renderShards({shards, slices, problems}) {
+function renderShards({shards, slices, problems, are_all_slices_listed: areAllSlicesListed}) {
   const sliceSeverities = mapSeverities(problems, 'slices');
   const nodeSeverities = mapSeverities(problems, 'nodes');
   const isCompact = shards.length > MAX_DETAILED_SHARD_COUNT;
@@ -225,7 +234,8 @@ function renderShards({shards, slices, problems}) {
   setChildren('shards', shards.map((shard) => {
     const nativeSlices = slices.filter((slice) => slice.native_shard === shard.id)
         .map((slice) => ({...slice, severity: sliceSeverities.get(slice.prefix)}));
-    return createShardCard(shard, nativeSlices, nodeSeverities.get(shard.id), isCompact);
+    return createShardCard(
+        shard, nativeSlices, areAllSlicesListed, nodeSeverities.get(shard.id), isCompact);
   }));
 }
 
@@ -234,8 +244,9 @@ function renderTenants({tenants, is_session_count_known: isCountKnown}) {
     const age = tenant.refusal_age_s;
     const suffix = age === null ? '' : ` (${age < 2 ? 'now' : `${formatDuration(age)} ago`})`;
     const state = age !== null && age < RECENT_REFUSAL_AGE_S && 'warning';
-    return [createText('span', state, tenant.id), formatNumber(tenant.session_count),
-      tenant.session_cap === null ? 'none' : formatNumber(tenant.session_cap),
+    return [createText('span', state, tenant.id),
+      formatLowerBound(tenant.session_count, isCountKnown),
+      tenant.session_cap === null ? 'none' : formatNumber(tenant.session_cap ?? null),
       createText('span', state, formatRefusals(tenant.refused, tenant.latest_reasons, suffix) || '0')];
   });
   const children =
