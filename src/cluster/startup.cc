@@ -8,7 +8,7 @@
 #include "cluster/node_settings.h"
 #include "operations/key_files.h"
 #include "operations/shard_actions.h"
-#include "operations/vm_actions.h"
+#include "operations/vm_attach.h"
 #include "os/file.h"
 #include "os/parallel.h"
 #include "os/polling.h"
@@ -77,7 +77,8 @@ absl::Status AttachVms(const Manifest& manifest, operations::OperatorClient& cli
   return os::RunInParallel(vms.size(), [&](size_t index) {
     const Vm& vm = vms[index];
     return AttachVm(client,
-                    {{{vm.id, vm.tenant, vm.address, vm.host}}, {"eth0", vm.network_namespace}});
+                    {{{vm.id, vm.tenant, vm.address, vm.host}}, {"eth0", vm.network_namespace}})
+        .status();
   });
 }
 

@@ -243,6 +243,13 @@ absl::StatusOr<store::ClusterStatePointer> Client::ReadState(Duration timeout, L
   return state;
 }
 
+absl::StatusOr<store::TransactionResult> Client::Execute(const store::Transaction& transaction,
+                                                         Duration timeout) {
+  return GetResult(transaction,
+                   implementation_->CallAndWait(kTransactionPath, EncodeTransaction(transaction),
+                                                Time::clock::now() + timeout));
+}
+
 absl::StatusOr<store::ClusterStatePointer> Client::ApplyChange(
     const Planner& planner, Duration timeout, const std::vector<std::string>& extra_keys) {
   const Time deadline = Time::clock::now() + timeout;

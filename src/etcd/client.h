@@ -57,6 +57,10 @@ class Client {
   absl::StatusOr<store::ClusterStatePointer> ReadState(
       Duration timeout = 5s, ListingScope scope = ListingScope::kWithoutTenants);
 
+  // Like Submit(), but blocks for about `timeout`, and fails with kUnavailable without an answer.
+  absl::StatusOr<store::TransactionResult> Execute(const store::Transaction& transaction,
+                                                   Duration timeout);
+
   // Blocks while it reads the state, plans and submits, until the transaction applies or `planner`
   // fails. The state has only ListingScope::kWithoutTenants and the records of `extra_keys`.
   // Returns the state that it planned from, with the change applied.

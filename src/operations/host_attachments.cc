@@ -43,6 +43,22 @@ absl::Status CheckAcceptance(OperatorClient& client, const wire::Attachment& att
                    "{} has VM {}, but the gateway has not accepted it", host, id);
 }
 
+absl::StatusOr<Endpoint> ParseHostEndpoint(OperatorClient& client, HostId host,
+                                           const nlohmann::json& reply) {
+  ASSIGN_OR_RETURN(const Endpoint endpoint, ParseEndpoint(reply.value("listen", "")));
+  RETURN_IF_ERROR(client.GetConfig().CheckTunnelAddress(ToString(host), endpoint.address));
+  return endpoint;
+}
+
+admin::Request MakeAttachRequest(const config::VmConfig& vm,
+                                 const tunnel::AttachmentToken* replaced) {
+  nlohmann::json body = {{"attachment", tunnel::FormatToken(vm.attachment)},
+                         {"device", vm.device.name},
+                         {"network_namespace", vm.device.network_namespace}};
+  if (replaced != nullptr) body["replaces"] = tunnel::FormatToken(*replaced);
+  return {"/v1/vms/attach", body};
+}
+
 }  // namespace
 
 bool AttachedVm::IsSuperseded(const store::VmRecord* record) const {
@@ -82,18 +98,36 @@ VmList ListVms(OperatorClient& client, Duration timeout) {
 
 absl::StatusOr<Endpoint> FetchHostEndpoint(OperatorClient& client, HostId host) {
   ASSIGN_OR_RETURN(const nlohmann::json reply, client.CallNode(ToString(host), {"/v1/underlay"}));
-  ASSIGN_OR_RETURN(const Endpoint endpoint, ParseEndpoint(reply.value("listen", "")));
-  RETURN_IF_ERROR(client.GetConfig().CheckTunnelAddress(ToString(host), endpoint.address));
-  return endpoint;
+  return ParseHostEndpoint(client, host, reply);
+}
+
+absl::StatusOr<HostAttachments> FetchHostAttachments(OperatorClient& client, HostId host,
+                                                     Duration timeout) {
+  ASSIGN_OR_RETURN(
+      const nlohmann::json reply,
+      client.CallNode(ToString(host), {.path = "/v1/attachments", .timeout = timeout}));
+  HostAttachments attachments;
+  ASSIGN_OR_RETURN(attachments.endpoint, ParseHostEndpoint(client, host, reply));
+  ASSIGN_OR_RETURN(attachments.list.vms, ParseVms(reply.value("vms", nlohmann::json::array())));
+  return attachments;
 }
 
 absl::Status SendAttachment(OperatorClient& client, const config::VmConfig& vm,
                             const tunnel::AttachmentToken* replaced) {
-  nlohmann::json body = {{"attachment", tunnel::FormatToken(vm.attachment)},
-                         {"device", vm.device.name},
-                         {"network_namespace", vm.device.network_namespace}};
-  if (replaced != nullptr) body["replaces"] = tunnel::FormatToken(*replaced);
-  return client.CallNode(ToString(vm.attachment.host), {"/v1/vms/attach", body}).status();
+  return client.CallNode(ToString(vm.attachment.host), MakeAttachRequest(vm, replaced)).status();
+}
+
+absl::Status InstallAttachment(OperatorClient& client, const config::VmConfig& vm, Duration timeout,
+                               const tunnel::AttachmentToken* replaced) {
+  admin::Request request = MakeAttachRequest(vm, replaced);
+  request.body["wait"] = true;
+  nlohmann::json reply;
+  RETURN_IF_ERROR(os::RetryWhileUnavailable(timeout, kHostRetryInterval, [&] {
+    ASSIGN_OR_RETURN(reply, client.CallNode(ToString(vm.attachment.host), request));
+    return absl::OkStatus();
+  }));
+  if (reply.value("state", "") == GetName(AttachmentState::kAccepted)) return absl::OkStatus();
+  return WaitForAcceptance(client, vm.attachment);
 }
 
 absl::Status WaitForAcceptance(OperatorClient& client, const wire::Attachment& attachment) {
@@ -101,12 +135,20 @@ absl::Status WaitForAcceptance(OperatorClient& client, const wire::Attachment& a
                                    [&] { return CheckAcceptance(client, attachment); });
 }
 
-absl::Status RemoveFromHost(OperatorClient& client, const wire::Attachment& attachment) {
+absl::Status RemoveFromHost(OperatorClient& client, const wire::Attachment& attachment,
+                            DeviceAction device_action) {
   const nlohmann::json body = {{"vm", attachment.vm},
-                               {"max_move_counter", attachment.move_counter}};
+                               {"max_move_counter", attachment.move_counter},
+                               {"delete_device", device_action == DeviceAction::kDelete}};
   const absl::Status status =
       client.CallNode(ToString(attachment.host), {"/v1/vms/detach", body}).status();
   return absl::IsNotFound(status) ? absl::OkStatus() : status;
+}
+
+bool MayHaveUnsavedRemoval(OperatorClient& client, const std::vector<std::string>& hosts) {
+  return std::ranges::any_of(client.CallNodes(hosts, {"/v1/status"}), [](const auto& entry) {
+    return !entry.second.ok() || entry.second->value("has_unsaved_state", false);
+  });
 }
 
 }  // namespace shardnat::operations

@@ -11,6 +11,8 @@
 
 namespace shardnat::operations {
 
+inline constexpr Duration kHostRetryInterval = 200ms;
+
 struct AttachedVm {
   config::VmConfig config;
   std::string state;  // The name of its host::AttachmentState.
@@ -28,18 +30,37 @@ struct VmList {
   absl::StatusOr<AttachedVm> FindVm(VmId vm) const;
 };
 
-// Asks the hosts that the operator's configuration lists.
+struct HostAttachments {
+  Endpoint endpoint;  // The host agent's `listen`.
+  VmList list;
+};
+
+// Whether the end of an attachment also deletes its device, if a host agent has created that.
+enum class DeviceAction : uint8_t { kKeep, kDelete };
+
+// Asks every host.
 VmList ListVms(OperatorClient& client, Duration timeout = admin::Request().timeout);
 absl::StatusOr<std::vector<AttachedVm>> FetchHostVms(OperatorClient& client, HostId host);
 // Returns the `listen` of the running host agent.
 absl::StatusOr<Endpoint> FetchHostEndpoint(OperatorClient& client, HostId host);
+
+// One request, which waits for at most `timeout`.
+absl::StatusOr<HostAttachments> FetchHostAttachments(OperatorClient& client, HostId host,
+                                                     Duration timeout);
 
 // With `replaced`, fails with kAborted unless the host still has that attachment.
 absl::Status SendAttachment(OperatorClient& client, const config::VmConfig& vm,
                             const tunnel::AttachmentToken* replaced = nullptr);
 // Fails with kAborted if a detach or another attachment has ended `attachment`.
 absl::Status WaitForAcceptance(OperatorClient& client, const wire::Attachment& attachment);
+// Both of the above. It is one request if the gateway accepts the attachment at once, and repeats
+// that for `timeout` while the host does not answer.
+absl::Status InstallAttachment(OperatorClient& client, const config::VmConfig& vm, Duration timeout,
+                               const tunnel::AttachmentToken* replaced = nullptr);
 // Succeeds if the host then has neither `attachment` nor an earlier one of its VM.
-absl::Status RemoveFromHost(OperatorClient& client, const wire::Attachment& attachment);
+absl::Status RemoveFromHost(OperatorClient& client, const wire::Attachment& attachment,
+                            DeviceAction device_action = DeviceAction::kKeep);
+// Whether one of `hosts` may load a removed attachment from its disk at its next start.
+bool MayHaveUnsavedRemoval(OperatorClient& client, const std::vector<std::string>& hosts);
 
 }  // namespace shardnat::operations

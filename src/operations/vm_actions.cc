@@ -5,7 +5,6 @@
 #include <cerrno>
 #include <ctime>
 #include <system_error>
-#include <thread>
 
 #include "base/status.h"
 #include "operations/flow_transfer.h"
@@ -17,39 +16,6 @@ namespace {
 
 using host::AttachmentState;
 
-constexpr Duration kHostTimeout = 10s;
-constexpr Duration kHostRetryInterval = 200ms;
-
-absl::Status CheckConflict(const wire::Attachment& existing, const wire::Attachment& added) {
-  const bool has_same_address =
-      existing.tenant == added.tenant && existing.inside_address == added.inside_address;
-  const bool is_repetition = has_same_address && existing.host == added.host;
-  if (existing.vm == added.vm ? is_repetition : !has_same_address) return absl::OkStatus();
-  return MakeFailedPrecondition(
-      "VM {} is attached to {} with the address {} of tenant {}; move or detach it",
-      ToNumber(existing.vm), ToString(existing.host), ToString(existing.inside_address),
-      ToNumber(existing.tenant));
-}
-
-// Checks `added` against the recorded VMs of the `silent_hosts`.
-absl::Status CheckRecordedConflicts(VmRecorder& recorder, const wire::Attachment& added,
-                                    const std::vector<std::string>& silent_hosts) {
-  if (silent_hosts.empty()) return absl::OkStatus();
-  for (const auto& [page_id, page] : recorder.ReadTable()) {
-    for (const store::VmRecord& record : *page.records) {
-      const bool is_same_vm = record.id == added.vm && record.tenant == added.tenant &&
-                              record.inside_address == added.inside_address;
-      if (record.is_detached || is_same_vm) continue;
-      const absl::Status conflict =
-          CheckConflict({record.id, record.tenant, record.inside_address, record.host}, added);
-      if (!conflict.ok() && std::ranges::count(silent_hosts, ToString(record.host)) != 0) {
-        return conflict;
-      }
-    }
-  }
-  return absl::OkStatus();
-}
-
 absl::StatusOr<Endpoint> WaitForHostEndpoint(OperatorClient& client, HostId host) {
   Endpoint endpoint;
   RETURN_IF_ERROR(os::RetryWhileUnavailable(kHostTimeout, kHostRetryInterval, [&] {
@@ -57,13 +23,6 @@ absl::StatusOr<Endpoint> WaitForHostEndpoint(OperatorClient& client, HostId host
     return absl::OkStatus();
   }));
   return endpoint;
-}
-
-absl::Status InstallAttachment(OperatorClient& client, const config::VmConfig& vm,
-                               const tunnel::AttachmentToken* replaced = nullptr) {
-  RETURN_IF_ERROR(os::RetryWhileUnavailable(kHostTimeout, kHostRetryInterval,
-                                            [&] { return SendAttachment(client, vm, replaced); }));
-  return WaitForAcceptance(client, vm.attachment);
 }
 
 // Whether the host or its disk has not answered, and so may yet apply the request.
@@ -76,59 +35,10 @@ bool IsDeviceBusy(const absl::Status& status) {
   return std::string(status.message()).ends_with(std::generic_category().message(EBUSY));
 }
 
-absl::Status CheckSignature(const wire::KeyRing& keys, const wire::Attachment& attachment) {
-  if (wire::VerifyAttachment(keys, attachment)) return absl::OkStatus();
-  return MakeFailedPrecondition("no key in cluster_key_file signed the attachment of VM {}",
-                                ToNumber(attachment.vm));
-}
-
 absl::Status MakeSupersededError(VmId vm) {
   return MakeFailedPrecondition(
       "no reachable host has a current attachment of VM {}; run `shardnat vm attach`",
       ToNumber(vm));
-}
-
-absl::Status CheckHostLacksVm(OperatorClient& client, const wire::Attachment& attachment) {
-  const auto vms = FetchHostVms(client, attachment.host);
-  if (vms.ok() && !VmList{*vms}.FindVm(attachment.vm).ok()) return absl::OkStatus();
-  return MakeFailedPrecondition(
-      "VM {} may still be attached to {}, which did not answer; --force ends its sessions anyway",
-      ToNumber(attachment.vm), ToString(attachment.host));
-}
-
-// Whether one of `hosts` may load a removed attachment from its disk at its next start.
-bool MayHaveUnsavedRemoval(OperatorClient& client, const std::vector<std::string>& hosts) {
-  return std::ranges::any_of(client.CallNodes(hosts, {"/v1/status"}), [](const auto& entry) {
-    return !entry.second.ok() || entry.second->value("has_unsaved_state", false);
-  });
-}
-
-// Ends `failed`, whose record has replaced a detach, unless its host may have it or another command
-// has changed that record.
-void RestoreDetach(OperatorClient& client, VmRecorder& recorder, const wire::Attachment& failed) {
-  if (!CheckHostLacksVm(client, failed).ok()) return;
-  const bool may_be_on_disk = MayHaveUnsavedRemoval(client, {ToString(failed.host)});
-  const std::optional<store::VmRecord> record = recorder.ReadRecord(failed.vm);
-  if (record && record->host == failed.host && record->move_counter == failed.move_counter) {
-    recorder.RecordDetach(failed, record->is_retained || may_be_on_disk);
-  }
-}
-
-// Records `token`, which was issued to replace `replaced`. If another command has meanwhile
-// detached `replaced` or superseded `token`, ends `token` instead and fails with kAborted.
-absl::Status CommitReplacement(OperatorClient& client, VmRecorder& recorder,
-                               const tunnel::AttachmentToken& token,
-                               const wire::Attachment& replaced, bool is_retained) {
-  const auto record = recorder.RecordAttachment(token, is_retained, &replaced);
-  if (!record || (!record->is_detached && record->host == token.host)) return absl::OkStatus();
-  const bool may_remain_on_host =
-      !RemoveFromHost(client, token).ok() || MayHaveUnsavedRemoval(client, {ToString(token.host)});
-  if (!record->is_detached) {
-    return MakeError(absl::StatusCode::kAborted, "another command has attached VM {} to {}",
-                     ToNumber(token.vm), ToString(record->host));
-  }
-  recorder.RecordDetach(token, is_retained || may_remain_on_host || record->is_retained);
-  return MakeError(absl::StatusCode::kAborted, "VM {} has been detached", ToNumber(token.vm));
 }
 
 // Issues `vm` again with the smallest move counter above that of `failed`, so that the result
@@ -143,8 +53,8 @@ absl::Status RestoreAttachment(OperatorClient& client, VmRecorder& recorder,
   const tunnel::AttachmentToken token = tunnel::IssueToken(key, attachment, endpoint);
   const bool is_transferring =
       !may_failed_remain && StartFlowTransfer(client, vm.attachment, token).ok();
-  RETURN_IF_ERROR(
-      InstallAttachment(client, {token, vm.device}, is_on_host ? &vm.attachment : nullptr));
+  RETURN_IF_ERROR(InstallAttachment(client, {token, vm.device}, kHostTimeout,
+                                    is_on_host ? &vm.attachment : nullptr));
   if (is_transferring) {
     FinishFlowTransfer(client, recorder, vm.attachment, token, &failed).IgnoreError();
   }
@@ -231,24 +141,25 @@ absl::Status RefreshAttachment(OperatorClient& client, VmRecorder& recorder,
 
 }  // namespace
 
-absl::Status ResolveConflicts(OperatorClient& client, VmRecorder& recorder,
-                              const config::VmConfig& added) {
-  const VmList list = ListVms(client);
-  RETURN_IF_ERROR(CheckRecordedConflicts(recorder, added.attachment, list.unreachable_hosts));
-  for (const AttachedVm& vm : list.vms) {
-    const wire::Attachment& existing = vm.config.attachment;
-    const absl::Status conflict = CheckConflict(existing, added.attachment);
-    const bool has_same_device =
-        existing.host == added.attachment.host && vm.config.device == added.device;
-    if (conflict.ok() && !has_same_device) continue;
-    const std::optional<store::VmRecord> record = recorder.ReadRecord(existing.vm);
-    if (vm.IsSuperseded(record ? &*record : nullptr)) {
-      RemoveFromHost(client, existing).IgnoreError();  // The shards refuse it in any case.
-    } else {
-      RETURN_IF_ERROR(conflict);
-    }
+absl::Status CheckSignature(const wire::KeyRing& keys, const wire::Attachment& attachment) {
+  if (wire::VerifyAttachment(keys, attachment)) return absl::OkStatus();
+  return MakeFailedPrecondition("no key in cluster_key_file signed the attachment of VM {}",
+                                ToNumber(attachment.vm));
+}
+
+absl::Status CommitReplacement(OperatorClient& client, VmRecorder& recorder,
+                               const tunnel::AttachmentToken& token,
+                               const wire::Attachment& replaced, bool is_retained) {
+  const auto record = recorder.RecordAttachment(token, is_retained, &replaced);
+  if (!record || (!record->is_detached && record->host == token.host)) return absl::OkStatus();
+  const bool may_remain_on_host =
+      !RemoveFromHost(client, token).ok() || MayHaveUnsavedRemoval(client, {ToString(token.host)});
+  if (!record->is_detached) {
+    return MakeError(absl::StatusCode::kAborted, "another command has attached VM {} to {}",
+                     ToNumber(token.vm), ToString(record->host));
   }
-  return absl::OkStatus();
+  recorder.RecordDetach(token, is_retained || may_remain_on_host || record->is_retained);
+  return MakeError(absl::StatusCode::kAborted, "VM {} has been detached", ToNumber(token.vm));
 }
 
 tunnel::AttachmentToken IssueAttachment(const wire::Key& key, wire::Attachment attachment,
@@ -256,91 +167,6 @@ tunnel::AttachmentToken IssueAttachment(const wire::Key& key, wire::Attachment a
   attachment.move_counter =
       std::max(attachment.move_counter + 1, static_cast<uint32_t>(std::time(nullptr)));
   return tunnel::IssueToken(key, attachment, host_endpoint);
-}
-
-absl::Status AttachVm(OperatorClient& client, VmRecorder& recorder, const config::VmConfig& vm) {
-  tunnel::AttachmentToken token = vm.attachment;
-  ASSIGN_OR_RETURN(const wire::Key key, SelectSigningKey(client, {token.host}));
-  const std::optional<store::VmRecord> record = recorder.ReadRecord(token.vm);
-  if (record) token.move_counter = std::max(token.move_counter, record->move_counter);
-  ASSIGN_OR_RETURN(const Endpoint endpoint, WaitForHostEndpoint(client, token.host));
-  token = IssueAttachment(key, token, endpoint);
-  // A detach that has yet to take effect would end the VM's first sessions.
-  if (record && record->is_detached) recorder.RecordAttachment(token);
-  const absl::StatusOr<AttachedVm> previous =
-      VmList{FetchHostVms(client, token.host).value_or(std::vector<AttachedVm>())}.FindVm(token.vm);
-  const bool is_transferring = previous.ok() && previous->HasState(AttachmentState::kAccepted) &&
-                               StartFlowTransfer(client, previous->config.attachment, token).ok();
-  if (absl::Status status = InstallAttachment(client, {token, vm.device}); !status.ok()) {
-    if (record && record->is_detached) RestoreDetach(client, recorder, token);
-    return status;
-  }
-  if (is_transferring) {
-    FinishFlowTransfer(client, recorder, previous->config.attachment, token).IgnoreError();
-  }
-  recorder.RecordAttachment(
-      token, /*is_retained=*/record && !record->is_detached && record->host != token.host);
-  return absl::OkStatus();
-}
-
-absl::Status AttachVm(OperatorClient& client, const config::VmConfig& vm) {
-  VmRecorder recorder(client);
-  RETURN_IF_ERROR(AttachVm(client, recorder, vm));
-  return recorder.GetError();
-}
-
-absl::StatusOr<wire::Attachment> DetachVm(OperatorClient& client, VmId vm, bool force) {
-  const VmList list = ListVms(client);
-  const absl::StatusOr<AttachedVm> found = list.FindVm(vm);
-  wire::Attachment attachment{vm};
-  if (found.ok()) attachment = found->config.attachment;
-  bool may_remain_on_host = !list.unreachable_hosts.empty();
-  std::vector<std::string> former_hosts;
-  for (const AttachedVm& entry : list.vms) {
-    if (entry.config.attachment.vm != vm) continue;
-    former_hosts.push_back(ToString(entry.config.attachment.host));
-    const absl::Status status = RemoveFromHost(client, entry.config.attachment);
-    if (!force) RETURN_IF_ERROR(status);
-    may_remain_on_host |= !status.ok();
-  }
-
-  VmRecorder recorder(client);
-  const std::optional<store::VmRecord> record = recorder.ReadRecord(vm);
-  if (record && (!found.ok() || record->move_counter > attachment.move_counter)) {
-    attachment = {vm, record->tenant, record->inside_address, record->host, record->move_counter};
-    if (!force && !record->is_detached) RETURN_IF_ERROR(CheckHostLacksVm(client, attachment));
-  }
-  const bool is_attached = found.ok() || (record && !record->is_detached);
-  if (!is_attached && !force && recorder.GetError().ok()) return found.status();
-  // Without `force`, the host of the last attachment has confirmed that it lacks the VM.
-  bool is_retained = force ? may_remain_on_host || !found.ok()
-                           : may_remain_on_host && record && record->is_retained;
-  if (record && record->is_retained) {
-    former_hosts = client.ListNodes("host-");  // The record does not name the earlier host.
-  } else if (record && !found.ok()) {
-    former_hosts = {ToString(record->host)};
-  }
-  is_retained = is_retained || MayHaveUnsavedRemoval(client, former_hosts);
-  wire::Attachment ended = attachment;
-  // A silent or unlisted host may have an unrecorded attachment, such as that of an interrupted
-  // move. One that `vm sign` issues after this detach has at least the current time.
-  if (may_remain_on_host || is_retained) {
-    // The attachment that no host has listed may date from the current second.
-    if (force && !found.ok()) std::this_thread::sleep_for(1s);
-    ended.move_counter =
-        std::max(ended.move_counter, static_cast<uint32_t>(std::time(nullptr) - 1));
-  }
-  if (const auto result = recorder.RecordDetach(ended, is_retained);
-      result && !result->is_detached) {
-    return MakeError(absl::StatusCode::kAborted,
-                     "another command has meanwhile attached VM {} to {}", ToNumber(vm),
-                     ToString(result->host));
-  }
-  if (recorder.GetError().ok()) return attachment;
-  return MakeError(recorder.GetError().code(),
-                   "no reachable host has VM {0} now, but its sessions remain: {1}; run `shardnat "
-                   "vm detach {0} --force` once etcd is available",
-                   ToNumber(vm), std::string(recorder.GetError().message()));
 }
 
 absl::StatusOr<AttachedVm> FindCurrentAttachment(OperatorClient& client, VmId vm) {
@@ -405,7 +231,8 @@ absl::Status MoveVm(OperatorClient& client, VmRecorder& recorder, const Attached
   }
   // The shards refuse the old attachment from now on, and `vm refresh` removes it if this fails.
   const bool may_remain_on_source =
-      token.host != old_attachment.host && !RemoveFromHost(client, old_attachment).ok();
+      token.host != old_attachment.host &&
+      !RemoveFromHost(client, old_attachment, DeviceAction::kDelete).ok();
   // The first access to etcd, so that the VM does not wait for it.
   if (is_transferring && !may_remain_on_source) {
     FinishFlowTransfer(client, recorder, old_attachment, token).IgnoreError();
@@ -430,7 +257,7 @@ absl::StatusOr<size_t> RefreshAttachments(OperatorClient& client, VmRecorder& re
     const store::VmRecord* record = FindVmRecord(records, attachment.vm);
     const bool is_superseded = vm.IsSuperseded(record);
     const absl::Status status = is_superseded
-                                    ? RemoveFromHost(client, attachment)
+                                    ? RemoveFromHost(client, attachment, DeviceAction::kDelete)
                                     : RefreshAttachment(client, recorder, keys, vm, record);
     refreshed_count += status.ok() && !is_superseded;
     if (!status.ok() && !absl::IsAborted(status)) errors.emplace(status.message());

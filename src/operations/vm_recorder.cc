@@ -2,6 +2,7 @@
 
 #include "absl/time/clock.h"
 #include "base/status.h"
+#include "operations/vm_reservations.h"
 
 namespace shardnat::operations {
 
@@ -59,14 +60,13 @@ std::optional<store::VmRecord> VmRecorder::RecordDetach(const wire::Attachment& 
 std::optional<store::VmRecord> VmRecorder::UpdateRecord(VmId vm, const RecordUpdater& update) {
   if (!error_.ok()) return std::nullopt;
   const uint64_t write_time_us = absl::ToUnixMicros(absl::Now());
-  const auto plan = [&](const store::ClusterState& state) {
-    std::optional<store::VmRecord> record = update(FindVmRecord(state.vms, vm));
+  const auto plan = [&](etcd::KeyReader& reader) {
+    std::optional<store::VmRecord> record = update(ReadVmRecord(reader, vm));
     if (!record) return store::Transaction();
     record->write_time_us = write_time_us;
-    return PlanVmRecord(state.vms, *record);
+    return PlanRecordAndReservation(reader, *record);
   };
-  const auto state =
-      client_.GetStore().ApplyChange(plan, timeout_, {GetVmPageKey(store::GetVmPageId(vm))});
+  const auto state = ApplyKeyChange(client_.GetStore(), plan, timeout_);
   error_ = state.status();
   const store::VmRecord* record = state.ok() ? FindVmRecord((*state)->vms, vm) : nullptr;
   return record != nullptr ? std::optional(*record) : std::nullopt;

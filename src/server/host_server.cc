@@ -187,7 +187,7 @@ absl::Status HostServer::AttachVm(const config::VmConfig& vm,
   return status;
 }
 
-absl::Status HostServer::DetachVm(VmId vm, uint32_t max_move_counter) {
+absl::Status HostServer::DetachVm(VmId vm, uint32_t max_move_counter, bool deletes_device) {
   const std::lock_guard lock(mutex_);
   const auto current = FindAttachment(changes_.ApplyTo(configured_vms_), vm);
   if (current && current->move_counter > max_move_counter) {
@@ -198,8 +198,15 @@ absl::Status HostServer::DetachVm(VmId vm, uint32_t max_move_counter) {
   config::VmChanges changes = changes_;
   RETURN_IF_ERROR(changes.DetachVm(vm, configured_vms_));
   RETURN_IF_ERROR(CheckStateDirectory());
+  std::optional<config::DeviceLocation> deleted_device;
+  if (deletes_device && devices_.contains(vm) && devices_.at(vm).IsCurrent()) {
+    deleted_device = devices_.at(vm).config.device;
+  }
   RETURN_IF_ERROR(ApplyVms(changes.ApplyTo(configured_vms_), {}));
   changes_ = changes;
+  if (deleted_device) {
+    ReportWarning(GetEventSink(), "vm_device_not_deleted", DeleteCreatedDevice(*deleted_device));
+  }
   ReportWarning(GetEventSink(), "vm_detach_not_saved", changes_.Save(changes_file_));
   return absl::OkStatus();
 }

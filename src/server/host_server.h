@@ -18,8 +18,8 @@
 
 namespace shardnat::server {
 
-// Runs a host agent with one TUN device for each VM. It never deletes a device, so a VM keeps its
-// address, routes and connections through a restart of the agent or a move to another host.
+// Runs a host agent with one TUN device for each VM. The devices are persistent, so a VM keeps its
+// address, routes and connections through a restart of the agent.
 // The socket and the devices stay open through a brief restart, so their queues lose no packet.
 class HostServer final : public CoreServer<host::HostAgent, config::HostConfig> {
  public:
@@ -33,8 +33,9 @@ class HostServer final : public CoreServer<host::HostAgent, config::HostConfig> 
   absl::Status AttachVm(const config::VmConfig& vm,
                         const std::optional<tunnel::AttachmentToken>& replaced);
   // Fails with kNotFound unless the VM has an attachment up to `max_move_counter`. The detach has
-  // effect even if it can only be saved later.
-  absl::Status DetachVm(VmId vm, uint32_t max_move_counter);
+  // effect even if it can only be saved later. `deletes_device` applies only to a device that an
+  // agent has created.
+  absl::Status DetachVm(VmId vm, uint32_t max_move_counter, bool deletes_device);
   Endpoint GetUnderlayEndpoint() const { return GetConfig().node.listen; }
   // Ordered by VM id.
   std::vector<config::VmConfig> ListVms();

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "io/interface_alias.h"
 #include "io/network_interface.h"
 #include "os/network_namespace.h"
 
@@ -9,10 +10,12 @@ namespace shardnat::server {
 namespace {
 
 constexpr int kQueuePacketCount = 4096;
+constexpr const char* kCreatedDeviceAlias = "created by shardnat";
 constexpr Ipv4Prefix kDefaultRoute = {.length = 0};
 
 absl::Status ConfigureNewDevice(const config::VmConfig& vm, size_t mtu) {
   ASSIGN_OR_RETURN(io::NetworkInterface interface, io::NetworkInterface::Open(vm.device.name));
+  RETURN_IF_ERROR(io::SetInterfaceAlias(vm.device.name, kCreatedDeviceAlias));
   RETURN_IF_ERROR(interface.SetMtu(mtu));
   RETURN_IF_ERROR(interface.SetTransmitQueueLength(kQueuePacketCount));
   RETURN_IF_ERROR(interface.SetLinkUp());
@@ -50,6 +53,12 @@ absl::StatusOr<VmDevice> OpenVmDevice(const config::VmConfig& vm, size_t mtu,
   if (status.ok()) return VmDevice{vm, std::move(device), namespace_inode};
   return MakeError(status.code(), "VM {}: {}", ToNumber(vm.attachment.vm),
                    std::string(status.message()));
+}
+
+absl::Status DeleteCreatedDevice(const config::DeviceLocation& location) {
+  return os::RunInNetworkNamespace(location.network_namespace, [&] {
+    return io::DeleteInterfaceWithAlias(location.name, kCreatedDeviceAlias);
+  });
 }
 
 absl::Status VmSwitch::SetVms(const VmDeviceMap& vms, host::HostAgent& agent) {

@@ -29,6 +29,9 @@ using VmDeviceMap = std::map<VmId, VmDevice>;
 absl::StatusOr<VmDevice> OpenVmDevice(const config::VmConfig& vm, size_t mtu,
                                       std::span<os::FileDescriptor> descriptors);
 
+// Deletes the device if OpenVmDevice() has created it, in this process or an earlier one.
+absl::Status DeleteCreatedDevice(const config::DeviceLocation& location);
+
 // Connects the VMs' devices to the host agent. Only for the worker's thread.
 class VmSwitch final : public host::VmPacketSink {
  public:

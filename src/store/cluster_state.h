@@ -5,6 +5,7 @@
 
 #include "absl/container/btree_map.h"
 #include "placement/placement_map.h"
+#include "store/access_records.h"
 #include "store/record_table.h"
 #include "store/records.h"
 #include "store/slice_record.h"
@@ -24,6 +25,9 @@ struct ClusterState {
   RecordTable<TenantRecord> tenants;
   RecordTable<ReleaseRecord> releases;
   VmTable vms;
+  ReservationTable reservations;
+  RecordTable<HostRecord> hosts;    // Includes removed hosts.
+  RecordTable<TokenRecord> tokens;  // Includes revoked tokens.
 
   placement::MapPointer
       map;  // Without the released holdings. Null before the first shard is added.

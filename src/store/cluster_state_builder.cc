@@ -38,6 +38,10 @@ VmPage SelectNewest(const VmPage& stored, const VmPage& known) {
   return MergeVmPages(stored, known);
 }
 
+ReservationPage SelectNewest(const ReservationPage& stored, const ReservationPage& known) {
+  return {MergeVmPages(stored, known)};
+}
+
 // A holder does not repeat a release that it has seen, so those of one map version accumulate.
 ReleaseRecord SelectNewest(const ReleaseRecord& stored, const ReleaseRecord& known) {
   if (stored.map_version != known.map_version) {
@@ -89,6 +93,9 @@ void ClusterStateBuilder::MergeEntries(std::span<const KeyValue> entries) {
   MergeRecords(latest, kIntentKeyPrefix, DecodeShardIntent, state_.intents);
   MergeRecords(latest, kTenantKeyPrefix, DecodeTenantRecord, state_.tenants);
   MergeRecords(latest, kVmPageKeyPrefix, DecodeVmPage, state_.vms);
+  MergeRecords(latest, kReservationKeyPrefix, DecodeReservationPage, state_.reservations);
+  MergeRecords(latest, kHostKeyPrefix, DecodeHostRecord, state_.hosts);
+  MergeRecords(latest, kTokenKeyPrefix, DecodeTokenRecord, state_.tokens);
   MergeRecords(latest, kSliceKeyPrefix, DecodeSliceRecord, state_.slices);
 
   const RecordTable<ReleaseRecord> previous_releases = state_.releases;

@@ -13,8 +13,11 @@ inline constexpr std::string_view kRegistrationKeyPrefix = "/shardnat/registrati
 inline constexpr std::string_view kIntentKeyPrefix = "/shardnat/intents/";
 inline constexpr std::string_view kSliceKeyPrefix = "/shardnat/slices/";
 inline constexpr std::string_view kReleaseKeyPrefix = "/shardnat/releases/";
-// These two must sort last, so that one range can list everything else.
+inline constexpr std::string_view kHostKeyPrefix = "/shardnat/hosts/";
+// These must sort last, in this order, so that one range can list everything else.
 inline constexpr std::string_view kTenantKeyPrefix = "/shardnat/tenants/";
+inline constexpr std::string_view kTokenKeyPrefix = "/shardnat/tokens/";
+inline constexpr std::string_view kReservationKeyPrefix = "/shardnat/vm_addresses/";
 inline constexpr std::string_view kVmPageKeyPrefix = "/shardnat/vms/";
 
 template <typename Id>
@@ -26,6 +29,7 @@ inline std::string GetRegistrationKey(ShardId id) { return MakeKey(kRegistration
 inline std::string GetIntentKey(ShardId id) { return MakeKey(kIntentKeyPrefix, id); }
 inline std::string GetSliceKey(SliceId id) { return MakeKey(kSliceKeyPrefix, id); }
 inline std::string GetReleaseKey(SliceId id) { return MakeKey(kReleaseKeyPrefix, id); }
+inline std::string GetHostKey(HostId id) { return MakeKey(kHostKeyPrefix, id); }
 inline std::string GetTenantKey(TenantId id) { return MakeKey(kTenantKeyPrefix, id); }
 
 }  // namespace shardnat::store

@@ -1,7 +1,8 @@
-// The encoding of the records of records.h, slice_record.h and vm_records.h.
+// The encoding of the records of records.h, slice_record.h, vm_records.h and access_records.h.
 
 #include "base/status.h"
 #include "placement/map_codec.h"
+#include "store/access_records.h"
 #include "store/keys.h"
 #include "store/records.h"
 #include "store/records.pb.h"
@@ -245,7 +246,68 @@ absl::StatusOr<ReleaseRecord> DecodeReleaseRecord(const KeyValue& entry) {
                        .revision = entry.revision};
 }
 
-Transaction::Write EncodeRecord(const VmPage& page) {
+std::string GetTokenKey(TokenId id) { return MakeKey(kTokenKeyPrefix, id); }
+
+Transaction::Write EncodeRecord(const TokenRecord& record) {
+  proto::Token message;
+  message.set_id(ToNumber(record.id));
+  message.set_generation(record.generation);
+  message.set_name(record.name);
+  message.set_secret_hash(record.secret_hash);
+  for (const std::string& scope : record.scopes) message.add_scopes(scope);
+  if (record.tenant) message.set_tenant(ToNumber(*record.tenant));
+  if (record.host) {
+    message.mutable_host()->set_id(ToNumber(record.host->id));
+    message.mutable_host()->set_tunnel_address(record.host->tunnel_address.value);
+    message.mutable_host()->set_admin_address(record.host->admin_address.value);
+  }
+  message.set_revoked(record.is_revoked);
+  return MakeWrite(GetTokenKey(record.id), message.SerializeAsString());
+}
+
+absl::StatusOr<TokenRecord> DecodeTokenRecord(const KeyValue& entry) {
+  ASSIGN_OR_RETURN(const auto message, DecodeMessage<proto::Token>(entry));
+  TokenRecord record{.id = TokenId{message.id()},
+                     .generation = message.generation(),
+                     .name = message.name(),
+                     .secret_hash = message.secret_hash(),
+                     .scopes = {message.scopes().begin(), message.scopes().end()},
+                     .is_revoked = message.revoked(),
+                     .revision = entry.revision};
+  if (message.has_tenant()) record.tenant = TenantId{message.tenant()};
+  if (const auto& host = message.host(); message.has_host()) {
+    record.host = {HostId{host.id()}, {host.tunnel_address()}, {host.admin_address()}};
+  }
+  return record;
+}
+
+Transaction::Write EncodeRecord(const HostRecord& record) {
+  proto::Host message;
+  message.set_id(ToNumber(record.id));
+  message.set_generation(record.generation);
+  message.set_tunnel_address(record.tunnel_address.value);
+  message.set_admin_address(record.admin_endpoint.address.value);
+  message.set_admin_port(record.admin_endpoint.port);
+  message.set_admin_token(record.admin_token);
+  message.set_removed(record.is_removed);
+  return MakeWrite(GetHostKey(record.id), message.SerializeAsString());
+}
+
+absl::StatusOr<HostRecord> DecodeHostRecord(const KeyValue& entry) {
+  ASSIGN_OR_RETURN(const auto message, DecodeMessage<proto::Host>(entry));
+  return HostRecord{
+      .id = HostId{message.id()},
+      .generation = message.generation(),
+      .tunnel_address = {message.tunnel_address()},
+      .admin_endpoint = {{message.admin_address()}, static_cast<uint16_t>(message.admin_port())},
+      .admin_token = message.admin_token(),
+      .is_removed = message.removed(),
+      .revision = entry.revision};
+}
+
+namespace {
+
+Transaction::Write EncodePage(std::string key, const VmPage& page) {
   proto::VmPage message;
   message.set_id(ToNumber(page.id));
   message.set_forgotten_time_us(page.forgotten_time_us);
@@ -263,20 +325,19 @@ Transaction::Write EncodeRecord(const VmPage& page) {
     vm.set_key_id(record.key_id);
     vm.set_retained(record.is_retained);
   }
-  return MakeWrite(GetVmPageKey(page.id), message.SerializeAsString());
+  return MakeWrite(std::move(key), message.SerializeAsString());
 }
 
-absl::StatusOr<VmPage> DecodeVmPage(const KeyValue& entry) {
+absl::StatusOr<VmPage> DecodePage(const KeyValue& entry, std::string_view key_prefix,
+                                  VmPageId (*get_page_id)(const VmRecord&)) {
   ASSIGN_OR_RETURN(const auto message, DecodeMessage<proto::VmPage>(entry));
   const VmPageId page_id{message.id()};
-  if (entry.key != GetVmPageKey(page_id)) return MakeMalformedError(entry);
+  if (entry.key != MakeKey(key_prefix, page_id)) return MakeMalformedError(entry);
   auto records = std::make_shared<VmPage::Records>();
   records->reserve(message.vms_size());
   for (const proto::Vm& vm : message.vms()) {
     const VmId id{vm.id()};
-    if (GetVmPageId(id) != page_id || (!records->empty() && records->back().id >= id)) {
-      return MakeMalformedError(entry);
-    }
+    if (!records->empty() && records->back().id >= id) return MakeMalformedError(entry);
     records->push_back(
         {.id = id,
          .write_time_us = vm.write_time_us(),
@@ -288,8 +349,29 @@ absl::StatusOr<VmPage> DecodeVmPage(const KeyValue& entry) {
          .move_counter = vm.move_counter(),
          .key_id = static_cast<uint16_t>(vm.key_id()),
          .is_retained = vm.retained()});
+    if (get_page_id(records->back()) != page_id) return MakeMalformedError(entry);
   }
   return VmPage{page_id, message.forgotten_time_us(), std::move(records), entry.revision};
+}
+
+}  // namespace
+
+Transaction::Write EncodeRecord(const VmPage& page) {
+  return EncodePage(GetVmPageKey(page.id), page);
+}
+
+Transaction::Write EncodeRecord(const ReservationPage& page) {
+  return EncodePage(GetReservationPageKey(page.id), page);
+}
+
+absl::StatusOr<VmPage> DecodeVmPage(const KeyValue& entry) {
+  return DecodePage(entry, kVmPageKeyPrefix,
+                    [](const VmRecord& record) { return GetVmPageId(record.id); });
+}
+
+absl::StatusOr<ReservationPage> DecodeReservationPage(const KeyValue& entry) {
+  ASSIGN_OR_RETURN(VmPage page, DecodePage(entry, kReservationKeyPrefix, GetReservationPageId));
+  return ReservationPage{std::move(page)};
 }
 
 Transaction::Write EncodeRecord(const placement::PlacementMap& map) {

@@ -1,6 +1,7 @@
 #include "store/vm_records.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/mix_bits.h"
 #include "store/keys.h"
@@ -34,6 +35,22 @@ void SetRecords(VmPage& page, VmPage::Records records) {
   page.records = std::make_shared<VmPage::Records>(std::move(records));
 }
 
+// Replaces the VM's record in `page`, and raises its write time above all others.
+void PutRecord(VmPage& page, VmRecord record) {
+  VmPage::Records records;
+  for (const VmRecord& other : *page.records) {
+    record.write_time_us = std::max(record.write_time_us, other.write_time_us + 1);
+    if (other.id != record.id) records.push_back(other);
+  }
+  records.push_back(record);
+  SetRecords(page, std::move(records));
+}
+
+bool IsReserved(const VmPage& page, const VmRecord& record) {
+  const VmRecord* entry = page.FindRecord(record.id);
+  return entry != nullptr && !entry->is_detached && entry->SharesAddressWith(record);
+}
+
 }  // namespace
 
 const VmRecord* VmPage::FindRecord(VmId vm) const {
@@ -51,6 +68,13 @@ VmPageId GetVmPageId(VmId vm) {
 }
 
 std::string GetVmPageKey(VmPageId id) { return MakeKey(kVmPageKeyPrefix, id); }
+
+VmPageId GetReservationPageId(const VmRecord& record) {
+  const uint64_t address = uint64_t{ToNumber(record.tenant)} << 32 | record.inside_address.value;
+  return static_cast<VmPageId>((MixBits(address) >> 32) % kVmPageCount);
+}
+
+std::string GetReservationPageKey(VmPageId id) { return MakeKey(kReservationKeyPrefix, id); }
 
 const VmRecord* FindVmRecord(const VmTable& table, VmId vm) {
   const VmPage* page = table.Find(GetVmPageId(vm));
@@ -87,16 +111,38 @@ Transaction PlanVmRecord(const VmTable& table, VmRecord record) {
     repetition.write_time_us = current->write_time_us;
     if (current->move_counter > record.move_counter || *current == repetition) return transaction;
   }
-
-  VmPage::Records records;
-  for (const VmRecord& other : *page.records) {
-    record.write_time_us = std::max(record.write_time_us, other.write_time_us + 1);
-    if (other.id != record.id) records.push_back(other);
-  }
-  records.push_back(record);
-  SetRecords(page, std::move(records));
+  PutRecord(page, record);
   AddCompareAndSwap(transaction, page, page.revision);
   return transaction;
+}
+
+Transaction PlanReservations(const ReservationTable& table, std::span<const VmRecord> records) {
+  std::map<VmPageId, ReservationPage> changed_pages;
+  for (const VmRecord& record : records) {
+    const VmPageId id = GetReservationPageId(record);
+    const ReservationPage* latest =
+        changed_pages.contains(id) ? &changed_pages[id] : table.Find(id);
+    ReservationPage page = latest != nullptr ? *latest : ReservationPage{{id}};
+    if (IsReserved(page, record) != record.is_detached) continue;
+    PutRecord(page, {record.id, record.write_time_us, record.is_detached, record.tenant,
+                     record.inside_address});
+    changed_pages[id] = std::move(page);
+  }
+  Transaction transaction;
+  for (const auto& [id, page] : changed_pages) AddCompareAndSwap(transaction, page, page.revision);
+  return transaction;
+}
+
+std::vector<VmId> ListOtherReservers(const ReservationTable& table, const VmRecord& record) {
+  std::vector<VmId> vms;
+  const ReservationPage* page = table.Find(GetReservationPageId(record));
+  if (page == nullptr) return vms;
+  for (const VmRecord& entry : *page->records) {
+    if (entry.id != record.id && !entry.is_detached && entry.SharesAddressWith(record)) {
+      vms.push_back(entry.id);
+    }
+  }
+  return vms;
 }
 
 }  // namespace shardnat::store

@@ -4,6 +4,7 @@
 // the pages, and each page forgets its oldest detaches. journal/vm-records.md explains the design.
 
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "absl/status/statusor.h"
@@ -14,7 +15,7 @@
 
 namespace shardnat::store {
 
-// These two and GetVmPageId() are part of the stored format.
+// These two, GetVmPageId() and GetReservationPageId() are part of the stored format.
 inline constexpr uint32_t kVmPageCount = 16'384;
 inline constexpr size_t kMaxDetachCountPerPage = 16;
 
@@ -43,6 +44,9 @@ struct VmRecord {
     if (move_counter != other.move_counter) return move_counter > other.move_counter;
     return is_detached || (host != other.host && host_endpoint > other.host_endpoint);
   }
+  bool SharesAddressWith(const VmRecord& other) const {
+    return tenant == other.tenant && inside_address == other.inside_address;
+  }
   bool operator==(const VmRecord&) const = default;
 };
 
@@ -62,8 +66,20 @@ struct VmPage {
 
 using VmTable = RecordTable<VmPage>;
 
+// An index of the VMs by tenant and address. It has an entry for each attached VM, on the page of
+// that address, and a detached entry is a released one. It may have further entries, so only the
+// VM's own record shows that an address is in use.
+struct ReservationPage : VmPage {};
+using ReservationTable = RecordTable<ReservationPage>;
+
+// Release 0.6.0 wrote no reservations. This empty page exists once its VMs have theirs.
+inline constexpr VmPageId kIndexMarkerPageId{kVmPageCount};
+
 VmPageId GetVmPageId(VmId vm);
 std::string GetVmPageKey(VmPageId id);
+// Depends on the record's tenant and address.
+VmPageId GetReservationPageId(const VmRecord& record);
+std::string GetReservationPageKey(VmPageId id);
 
 // Returns null if `vm` has no record: it is attached only by its host's configuration or by release
 // 0.3.0, or was detached long ago.
@@ -77,8 +93,17 @@ VmPage MergeVmPages(const VmPage& first, const VmPage& second);
 // if the VM's current attachment has a greater move counter, or already equals the attachment.
 Transaction PlanVmRecord(const VmTable& table, VmRecord record);
 
+// Reserves the address of each of `records` for its VM, or releases it if the record is a detach.
+// Writes only the pages that this changes.
+Transaction PlanReservations(const ReservationTable& table, std::span<const VmRecord> records);
+
+// Returns the other VMs that have reserved the address of `record`.
+std::vector<VmId> ListOtherReservers(const ReservationTable& table, const VmRecord& record);
+
 Transaction::Write EncodeRecord(const VmPage& page);
-// Fails if the value is malformed or has a newer format version.
+Transaction::Write EncodeRecord(const ReservationPage& page);
+// Each fails if the value is malformed or has a newer format version.
 absl::StatusOr<VmPage> DecodeVmPage(const KeyValue& entry);
+absl::StatusOr<ReservationPage> DecodeReservationPage(const KeyValue& entry);
 
 }  // namespace shardnat::store

@@ -119,5 +119,40 @@ TEST_F(VmRecordsTest, RepairKeepsTheWritesFromBeforeAndAfterALossOfData) {
   }
 }
 
+TEST(ReservationTest, PagesSurviveALossOfDataAndForgetOnlyReleasedEntries) {
+  ClusterStateBuilder builder;
+  Revision revision = 0;
+  ClusterStatePointer state = builder.ApplyChanges(revision, {});
+  const auto apply = [&](const VmRecord& record) {
+    for (const auto& [key, value] : PlanReservations(state->reservations, {&record, 1}).writes) {
+      ++revision;
+      state = builder.ApplyChanges(revision, std::vector<KeyValue>{{key, value, revision}});
+    }
+  };
+  const VmRecord holder{
+      .id = VmId{1}, .write_time_us = 1, .tenant = TenantId{7}, .inside_address = {2}};
+  apply(holder);
+  VmRecord other = holder;
+  for (uint64_t id = 2; id < 100; ++id) {
+    other.id = VmId{id};
+    for (const bool is_detached : {false, true}) {
+      other.is_detached = is_detached;
+      apply(other);
+    }
+  }
+  other.id = VmId{100};
+  EXPECT_EQ(ListOtherReservers(state->reservations, other), std::vector{holder.id});
+  EXPECT_EQ(ListOtherReservers(state->reservations, holder), std::vector<VmId>());
+  EXPECT_EQ(state->reservations.begin()->second.records->size(), 1 + kMaxDetachCountPerPage);
+
+  state = builder.ApplyListing(1, {});
+  ASSERT_EQ(state->repairs.size(), 1);
+  const auto& [key, value] = state->repairs[0]->writes[0];
+  state = ClusterStateBuilder().ApplyChanges(2, std::vector<KeyValue>{{key, value, 2}});
+  EXPECT_EQ(ListOtherReservers(state->reservations, other), std::vector{holder.id});
+  other.tenant = TenantId{8};
+  EXPECT_EQ(ListOtherReservers(state->reservations, other), std::vector<VmId>());
+}
+
 }  // namespace
 }  // namespace shardnat::store

@@ -1,4 +1,5 @@
 #include "admin/handlers/handlers.h"
+#include "os/polling.h"
 
 namespace shardnat::admin {
 namespace {
@@ -26,6 +27,22 @@ absl::StatusOr<json> ListVms(server::HostServer& node) {
                    {"network_namespace", device.network_namespace}});
   }
   return vms;
+}
+
+// Returns {"state"} of `attachment`, which is "pending" if no shard has answered in a short time.
+json WaitForAnswer(server::HostServer& node, const wire::Attachment& attachment) {
+  constexpr Duration kTimeout = 100ms;  // It occupies one of the few threads of the admin API.
+  host::AttachmentState state = host::AttachmentState::kPending;
+  const auto read_state = [&](host::HostAgent& agent, Time) {
+    for (const host::VmStatus& vm : agent.GetStatus().vms) {
+      if (vm.attachment == attachment) state = vm.state;
+    }
+  };
+  os::RetryWhileUnavailable(kTimeout, 1ms, [&] {
+    RETURN_IF_ERROR(node.RunOnWorker(0, read_state));
+    return state == host::AttachmentState::kPending ? absl::UnavailableError("") : absl::OkStatus();
+  }).IgnoreError();
+  return {{"state", GetName(state)}};
 }
 
 host::AttachmentKey ParseAttachmentKey(const json& body) {
@@ -71,6 +88,10 @@ void AddVmHandlers(Server& server, server::HostServer& node) {
   server.AddQueryHandler("/v1/underlay", [&node]() -> absl::StatusOr<json> {
     return json{{"listen", ToString(node.GetUnderlayEndpoint())}};
   });
+  server.AddQueryHandler("/v1/attachments", [&node]() -> absl::StatusOr<json> {
+    ASSIGN_OR_RETURN(json vms, ListVms(node));
+    return json{{"listen", ToString(node.GetUnderlayEndpoint())}, {"vms", std::move(vms)}};
+  });
   server.AddCallHandler("/v1/vms/attach", [&node](const json& body) -> absl::StatusOr<json> {
     ASSIGN_OR_RETURN(const auto attachment,
                      tunnel::ParseToken(body.at("attachment").get<std::string>()));
@@ -80,10 +101,11 @@ void AddVmHandlers(Server& server, server::HostServer& node) {
     }
     RETURN_IF_ERROR(node.AttachVm(
         {attachment, {body.at("device"), body.value("network_namespace", "")}}, replaced));
-    return json::object();
+    return body.value("wait", false) ? WaitForAnswer(node, attachment) : json::object();
   });
   server.AddCallHandler("/v1/vms/detach", [&node](const json& body) -> absl::StatusOr<json> {
-    RETURN_IF_ERROR(node.DetachVm(body.at("vm"), body.value("max_move_counter", UINT32_MAX)));
+    RETURN_IF_ERROR(node.DetachVm(body.at("vm"), body.value("max_move_counter", UINT32_MAX),
+                                  body.value("delete_device", false)));
     return json::object();
   });
 }

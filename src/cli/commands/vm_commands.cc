@@ -7,7 +7,7 @@
 #include "cli/commands/id_parser.h"
 #include "cli/table.h"
 #include "operations/signing_key.h"
-#include "operations/vm_actions.h"
+#include "operations/vm_attach.h"
 
 namespace shardnat::cli {
 namespace {
@@ -67,10 +67,7 @@ absl::Status RunList(const Context& context, OperatorClient& client, const VmCon
 }
 
 absl::Status RunAttach(const Context& context, OperatorClient& client, const VmConfig& arguments) {
-  VmRecorder recorder(client);
-  RETURN_IF_ERROR(ResolveConflicts(client, recorder, arguments));
-  RETURN_IF_ERROR(AttachVm(client, recorder, arguments));
-  WarnIfUnrecorded(recorder);
+  RETURN_IF_ERROR(AttachVm(client, arguments).status());
   PrintChange(context, arguments.attachment, "is attached to");
   return absl::OkStatus();
 }
@@ -78,7 +75,7 @@ absl::Status RunAttach(const Context& context, OperatorClient& client, const VmC
 absl::Status RunDetach(const Context& context, OperatorClient& client,
                        const VmArguments& arguments) {
   ASSIGN_OR_RETURN(const wire::Attachment attachment,
-                   DetachVm(client, arguments.attachment.vm, arguments.force));
+                   DetachVm(client, arguments.attachment.vm, {.is_forced = arguments.force}));
   if (attachment.move_counter == 0) {  // Neither a host nor etcd knew the VM.
     context.PrintResult({{"id", attachment.vm}, {"host", nullptr}},
                         fmt::format("VM {} is detached.", ToNumber(attachment.vm)));

@@ -25,6 +25,9 @@ class EtcdClient:
         return {base64.b64decode(entry["key"]).decode(): base64.b64decode(entry["value"])
                 for entry in self._post("range", self._KEY_RANGE)["kvs"]}
 
+    def count_records(self) -> int:
+        return int(self._post("range", {**self._KEY_RANGE, "count_only": True}).get("count", 0))
+
     def write_records(self, records: Mapping[str, bytes]) -> None:
         puts = [{"request_put": {"key": _encode(key.encode()), "value": _encode(value)}}
                 for key, value in records.items()]
