@@ -60,11 +60,12 @@ struct SentPacket {
   uint16_t payload_size = 0;
   // Whether the packet may create a session: a SYN, or a datagram from the VM.
   bool can_open_session = false;
+  bool is_first_data = false;  // From the VM, with the first payload or FIN of a TCP connection.
   Time send_time;
   Time flow_end_time;  // Flow::GetEndTime() just before the packet was sent.
   Time delivery_time = kNever;
-  // A failure has stranded the original, and a copy must not replace it: it is a SYN, or a VM's
-  // datagram from the start of its session. See fastpath/copy_rules.h.
+  // A failure has stranded the original, and a copy must not replace it: it is a SYN, first data,
+  // or a VM's datagram of a session that is new to a replica. See fastpath/copy_rules.h.
   bool needs_retry = false;
 
   bool IsLostAtFailure() const { return needs_retry && delivery_time == kNever; }

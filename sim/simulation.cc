@@ -15,7 +15,10 @@ Simulation::Simulation(const Options& options)
     : World(options.seed, options.trace_level, *options.trace_output),
       network_(*this, options.network),
       store_(*this, network_, options.store_timeout,
-             [this] { replica_checker_.ObserveStore(*store_.state()); }),
+             [this] {
+               replica_checker_.ObserveStore(*store_.state());
+               stranded_packets_.ObserveStore(*store_.state());
+             }),
       cluster_(*this, network_, store_, options,
                {[this](std::optional<VmId> vm, Bytes bytes) { traffic_.ReceivePacket(vm, bytes); },
                 [this] { replica_checker_.ObserveCrash(); }}),

@@ -56,7 +56,7 @@ class Simulation : public World {
   SafetyChecker safety_checker_;
   Traffic traffic_;
   ReplicaChecker replica_checker_;
-  StrandedPackets stranded_packets_{network_, cluster_, traffic_};
+  StrandedPackets stranded_packets_{*this, network_, cluster_, traffic_};
   std::vector<Vm> initial_vms_;
 };
 

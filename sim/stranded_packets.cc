@@ -9,14 +9,32 @@ void StrandedPackets::RecordDatagram(const Message& message, bool is_lost) {
   const Bytes packet = GetTunneledPacket(message.datagram);
   const std::optional<PacketId> id =
       packet.empty() ? std::nullopt : FindPacketTag(packet::ParsePacket(packet));
-  if (!id) return;
+  if (!id || *id >= traffic_.packets().size()) return;
   if (!tunnel::ReadHeader<tunnel::HopHeader>(message.datagram).value().IsCopy()) {
     last_hops_[*id] = {message.to, cluster_.GetWorker(message.to).run_number()};
-    if (is_lost) traffic_.RecordStrandedPacket(*id);
+    if (is_lost) RecordPacket(*id);
   } else if (const auto hop = last_hops_.find(*id);
              hop != last_hops_.end() && HasFailed(hop->second)) {
-    traffic_.RecordStrandedPacket(*id);
+    RecordPacket(*id);
   }
+}
+
+void StrandedPackets::ObserveStore(const store::ClusterState& state) {
+  for (const auto& [id, record] : state.slices) {
+    Replicas& replicas = replicas_[id];
+    const store::SliceRecord previous = std::exchange(replicas.record, record);
+    if (record.buddy && record.buddy != previous.buddy && record.buddy != previous.owner) {
+      replicas.start_time = world_.now();
+    }
+  }
+}
+
+void StrandedPackets::RecordPacket(PacketId id) {
+  const std::optional<Endpoint> endpoint = traffic_.packets()[id].flow->public_endpoint;
+  const auto slice = std::ranges::find_if(replicas_, [&](const auto& entry) {
+    return endpoint && entry.second.record.prefix.Contains(endpoint->address);
+  });
+  traffic_.RecordStrandedPacket(id, slice != replicas_.end() ? slice->second.start_time : Time());
 }
 
 bool StrandedPackets::HasFailed(const Hop& hop) const {

@@ -10,11 +10,13 @@ namespace shardnat::sim {
 // only the network and the faults, and no state of the product.
 class StrandedPackets {
  public:
-  StrandedPackets(const Network& network, const Cluster& cluster, Traffic& traffic)
-      : network_(network), cluster_(cluster), traffic_(traffic) {}
+  StrandedPackets(const World& world, const Network& network, const Cluster& cluster,
+                  Traffic& traffic)
+      : world_(world), network_(network), cluster_(cluster), traffic_(traffic) {}
 
   // Call it with each datagram that a node sends. It calls Traffic::RecordStrandedPacket().
   void RecordDatagram(const Message& message, bool is_lost);
+  void ObserveStore(const store::ClusterState& state);
 
  private:
   struct Hop {
@@ -22,12 +24,20 @@ class StrandedPackets {
     uint64_t run_number = 0;  // Of the process on `to`.
   };
 
-  bool HasFailed(const Hop& hop) const;
+  struct Replicas {
+    store::SliceRecord record;
+    Time start_time;  // Of the newest.
+  };
 
+  bool HasFailed(const Hop& hop) const;
+  void RecordPacket(PacketId id);
+
+  const World& world_;
   const Network& network_;
   const Cluster& cluster_;
   Traffic& traffic_;
   absl::flat_hash_map<PacketId, Hop> last_hops_;  // Of the originals.
+  std::map<SliceId, Replicas> replicas_;
 };
 
 }  // namespace shardnat::sim

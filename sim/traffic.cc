@@ -75,16 +75,15 @@ void Traffic::LoseFlows(Ipv4Prefix prefix) {
   }
 }
 
-void Traffic::RecordStrandedPacket(PacketId id) {
+void Traffic::RecordStrandedPacket(PacketId id, Time replica_start_time) {
   // The buddy learns of a commit within a heartbeat interval or two.
   constexpr Duration kSessionStartDuration = Duration(fastpath::kCopyCommitMarginNs) + 30ms;
-  if (id >= packets_.size()) return;  // A test has built it.
   SentPacket& packet = packets_[id];
   const Flow& flow = *packet.flow;
-  packet.needs_retry |=
-      packet.can_open_session &&
-      (flow.key.protocol == Protocol::kTcp || packet.send_time >= packet.flow_end_time ||
-       packet.send_time - kSessionStartDuration < flow.admission_time);
+  const bool is_session_new =
+      flow.key.protocol == Protocol::kTcp || packet.send_time >= packet.flow_end_time ||
+      packet.send_time - kSessionStartDuration < std::max(flow.admission_time, replica_start_time);
+  packet.needs_retry |= packet.is_first_data || (packet.can_open_session && is_session_new);
 }
 
 int Traffic::CountPacketsLostAtFailures() const {
@@ -139,12 +138,17 @@ void Traffic::TransmitPacket(const Flow& flow, Side side, packet::PacketSpec spe
   AddPacketTag(spec, id);
 
   const bool is_opening = spec.protocol != Protocol::kTcp || spec.tcp_flags == tcp::kSyn;
+  // Linux accepts a SYN cookie also from the next three sequence numbers.
+  const bool is_first_data = !is_opening && side == Side::kVm &&
+                             (payload_size > 0 || (spec.tcp_flags & tcp::kFin) != 0) &&
+                             spec.sequence - GetTcpEndpoint(flow, side).initial_sequence <= 4;
   packets_.push_back({.id = id,
                       .flow = &flow,
                       .sender = side,
                       .destination = spec.destination,
                       .payload_size = static_cast<uint16_t>(spec.payload.size()),
                       .can_open_session = side == Side::kVm && is_opening,
+                      .is_first_data = is_first_data,
                       .send_time = world_.now(),
                       .flow_end_time = flow.GetEndTime()});
   ++flows_[flow.index].undelivered_count;

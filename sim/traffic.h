@@ -83,8 +83,8 @@ class Traffic {
     admission_handler_ = std::move(handler);
   }
 
-  // See StrandedPackets.
-  void RecordStrandedPacket(PacketId id);
+  // See StrandedPackets. The flow's slice got its newest replica at `replica_start_time`.
+  void RecordStrandedPacket(PacketId id, Time replica_start_time);
   // Those with SentPacket::IsLostAtFailure().
   int CountPacketsLostAtFailures() const;
   // Repeats each such SYN once, as its VM does after a second.

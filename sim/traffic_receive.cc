@@ -20,11 +20,13 @@ Duration GetIdleTimeout(const Flow& flow, const nat::IdleTimeouts& timeouts) {
                                           : timeouts.udp;
 }
 
-bool IsIntact(const SentPacket& sent, const packet::PacketView& received, Side receiver) {
+// A copy of first data is cut to its headers. See fastpath::RemovePayloadAndFin().
+bool IsIntact(const SentPacket& sent, const packet::PacketView& received, Side receiver,
+              bool is_cut_copy) {
   const packet::FlowKey& key = sent.flow->key;
   const Endpoint remote = receiver == Side::kVm ? received.flow_source : received.flow_destination;
   return sent.sender != receiver && received.flow_protocol == key.protocol &&
-         remote == key.remote && received.GetPayload().size() == sent.payload_size;
+         remote == key.remote && (is_cut_copy || received.GetPayload().size() == sent.payload_size);
 }
 
 }  // namespace
@@ -38,8 +40,10 @@ void Traffic::ReceivePacket(std::optional<VmId> vm, Bytes bytes) {
                       vm ? fmt::format("VM {}", ToNumber(*vm)) : "server", FormatPacket(received));
   }
   const Side receiver = vm ? Side::kVm : Side::kServer;
+  const bool is_cut_copy = id && packets_.at(*id).is_first_data && received.GetPayload().empty() &&
+                           !received.HasTcpFlag(tcp::kFin);
   if (!received.IsValid() || !packet::HasValidChecksums(bytes) ||
-      (id && !IsIntact(packets_.at(*id), received, receiver))) {
+      (id && !IsIntact(packets_.at(*id), received, receiver, is_cut_copy))) {
     return world_.ReportViolation("P0: corrupted " + FormatPacket(received));
   }
   if (!id && IsKeepalive(received)) {
@@ -61,6 +65,7 @@ void Traffic::ReceivePacket(std::optional<VmId> vm, Bytes bytes) {
     checker_.CheckServerReceive(sent, received.flow_source);
     ObserveAtServer(sent, received.flow_source);
   }
+  if (is_cut_copy) return;  // It has delivered no data.
   if (sent.delivery_time != kNever) {
     ++world_.counters()["duplicate_packets"];
     return;

@@ -39,6 +39,12 @@ enum class MessageKind : uint8_t {
 
 // What a packet means to the endpoints.
 struct Message {
+  // Whether it is the VM's first data or FIN of a TCP connection.
+  bool IsFirstData() const {
+    return sender == Side::kVm && index == 1 &&
+           (kind == MessageKind::kData || kind == MessageKind::kFin || kind == MessageKind::kProbe);
+  }
+
   MessageKind kind = MessageKind::kAck;
   Side sender = Side::kVm;
   uint16_t payload_size = 0;

@@ -252,8 +252,11 @@ std::optional<Recorder::Delivery> Recorder::RecordDelivery(Micros time, const Pa
                                                            Transmission& transmission) {
   const Message& message = transmission.message;
   const uint32_t recipient_vm = message.sender == Side::kServer ? flow.record.vm : kNoVm;
-  if (fields != BuildFields(flow, message, vm_endpoint, fields.tag)) {
-    RecordDefect(time, PacketDefect::kCorrupted, recipient_vm, fields);
+  PacketFields expected = BuildFields(flow, message, vm_endpoint, fields.tag);
+  if (fields != expected) {
+    // A gateway removes the FIN from the copy of a connection's first segment after the handshake.
+    if (message.IsFirstData()) expected.tcp_flags &= ~kTcpFin;
+    if (fields != expected) RecordDefect(time, PacketDefect::kCorrupted, recipient_vm, fields);
     return std::nullopt;
   }
   if (std::exchange(transmission.is_delivered, true)) {
