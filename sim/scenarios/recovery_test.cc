@@ -188,7 +188,7 @@ TEST(RecoveryTest, LossyShardLosesItsRolesUntilItRecovers) {
   }
 }
 
-TEST(RecoveryTest, ThrottledShardLosesItsRolesOnce) {
+TEST(RecoveryTest, ThrottledShardKeepsItsRoles) {
   for (const Node shard : {kShardA, kShardB}) {
     OwnershipScenario sim;
     for (int period = 0; period < 600; ++period) {
@@ -196,9 +196,8 @@ TEST(RecoveryTest, ThrottledShardLosesItsRolesOnce) {
       sim.RunFor(40ms);
       sim.cluster().ResumeNode(shard);
       sim.RunFor(10ms);
-      if (period < 60) continue;
-      ASSERT_NE(sim.GetOwner(kSlice), shard) << period;
-      ASSERT_NE(sim.GetBuddy(kSlice), shard) << period;
+      ASSERT_EQ(sim.GetOwner(kSlice), kShardA) << period;
+      ASSERT_EQ(sim.GetBuddy(kSlice), kShardB) << period;
     }
   }
 }

@@ -178,8 +178,7 @@ TEST_F(SaturatedWorkerTest, WorkersThatShareACoreMoveNoSlice) {
   for (Worker* worker : workers) worker->Resume();
   sim_.RunFor(kSendInterval);
 
-  // A known issue: the worker that first counts as starved hands its slices to the other.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(final_epoch, initial_epoch), "final_epoch");
+  EXPECT_EQ(final_epoch, initial_epoch);
 }
 
 // The queue is as much too short for these flows as a real one is for a worker over its sizing.

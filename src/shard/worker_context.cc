@@ -64,8 +64,7 @@ replication::PeerLink WorkerContext::GetPeerLink(SliceId slice, ShardId shard) {
 replication::Health WorkerContext::GetHealth() const {
   using replication::Health;
   const size_t healthy_count = announcer.GetHealthyLinkCount();
-  if ((healthy_count == 0 && !config.slice_addresses) || links.IsWorkerStarved())
-    return Health::kUnusable;
+  if (healthy_count == 0 && !config.slice_addresses) return Health::kUnusable;
   return std::min(data_path.GetOutputHealth(),
                   2 * healthy_count < config.routers.size() ? Health::kImpaired : Health::kHealthy);
 }

@@ -52,7 +52,7 @@ struct SessionHeader {
 struct LinkHeader {
   static constexpr uint8_t kHearsPeer = 1 << 0;   // The sender receives this link's datagrams.
   static constexpr uint8_t kRequested = 1 << 1;   // The sender has called Connect().
-  static constexpr uint8_t kDegraded = 1 << 2;    // The sender sees loss, or gets too little CPU.
+  static constexpr uint8_t kDegraded = 1 << 2;    // The sender sees loss.
   static constexpr uint8_t kOverloaded = 1 << 3;  // The sender has more input than it can read.
 
   uint8_t version = kProtocolVersion;

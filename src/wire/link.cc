@@ -66,7 +66,7 @@ void Link::SealDatagram(const LinkKey& key, const SessionHeader& session, Mutabl
   const WorkerMonitor& monitor = context_.monitor;
   const uint16_t flags = (silence_.HearsPeer() ? LinkHeader::kHearsPeer : 0) |
                          (is_requested_ ? LinkHeader::kRequested : 0) |
-                         (quality_.IsLossy() || monitor.IsStarved() ? LinkHeader::kDegraded : 0) |
+                         (quality_.IsLossy() ? LinkHeader::kDegraded : 0) |
                          (monitor.IsOverloaded(context_.now) ? LinkHeader::kOverloaded : 0);
   StoreUnaligned(datagram.data(),
                  LinkHeader{.type = is_up_ ? DatagramType::kData : DatagramType::kHello,

@@ -31,8 +31,6 @@ class LinkSet {
 
   PeerId GetSelf() const { return context_.self; }
   const LinkSettings& GetSettings() const { return context_.settings; }
-  // See WorkerMonitor::IsStarved().
-  bool IsWorkerStarved() const { return context_.monitor.IsStarved(); }
   // See WorkerMonitor::IsSaturated().
   bool IsWorkerSaturated(Time now) const { return context_.monitor.IsSaturated(now); }
   LinkSetStatus GetStatus() const;

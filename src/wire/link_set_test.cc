@@ -308,7 +308,7 @@ TEST_F(LinkSetTest, OnlyASustainedOverloadExcusesDelay) {
   EXPECT_TRUE(GetLinkToShard().IsDegraded());
 }
 
-TEST_F(LinkSetTest, ThrottlingDegradesButOnePauseDoesNot) {
+TEST_F(LinkSetTest, NeitherThrottlingNorOnePauseDegrades) {
   PauseFor({kShardEndpoint}, 800ms);
   for (int step = 0; step < 100; ++step) {
     network_.RunFor(20ms);
@@ -317,8 +317,8 @@ TEST_F(LinkSetTest, ThrottlingDegradesButOnePauseDoesNot) {
   for (int step = 0; step < 40; ++step) {
     PauseFor({kShardEndpoint}, 40ms);
     network_.RunFor(10ms);
+    ASSERT_FALSE(GetLinkToShard().IsDegraded());
   }
-  EXPECT_TRUE(GetLinkToShard().IsDegraded());
 }
 
 TEST_F(LinkSetTest, LargeStateArrivesDespiteLossAndReordering) {

@@ -10,8 +10,6 @@ constexpr Duration kMinOverloadBacklog = 2ms;
 constexpr Duration kOverloadHoldTime = 100ms;
 // Longer than the backlog of a burst, and no longer than the interval of the probes to a host.
 constexpr Duration kMinSaturationBacklog = 100ms;
-constexpr Duration kStarvationPeriod = 500ms;
-constexpr Duration kMaxStallPerPeriod = 200ms;
 
 }  // namespace
 
@@ -19,16 +17,8 @@ WorkerMonitor::WorkerMonitor(const LinkSettings& settings)
     : min_stall_(settings.shard_heartbeat.interval / 2) {}
 
 void WorkerMonitor::RecordActivity(Time now) {
-  if (now > deadline_ && now - deadline_ > min_stall_) {
-    last_stall_end_ = now;
-    stalled_in_period_ += now - deadline_;
-  }
+  if (now > deadline_ && now - deadline_ > min_stall_) last_stall_end_ = now;
   deadline_ = std::max(deadline_, now);
-  if (now >= period_end_) {
-    starved_period_count_ = stalled_in_period_ > kMaxStallPerPeriod ? starved_period_count_ + 1 : 0;
-    stalled_in_period_ = {};
-    period_end_ = now + kStarvationPeriod;
-  }
 }
 
 void WorkerMonitor::RecordPoll(Time now, InputState input_state) {

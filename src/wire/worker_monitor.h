@@ -24,8 +24,6 @@ class WorkerMonitor {
   bool IsOverloaded(Time now) const { return now < overloaded_until_; }
   // Whether input has been waiting for so long without a break that its queues may overflow.
   bool IsSaturated(Time now) const;
-  // Whether the worker has been stalled for a large part of the last second.
-  bool IsStarved() const { return starved_period_count_ >= 2; }
 
  private:
   Duration min_stall_;
@@ -34,9 +32,6 @@ class WorkerMonitor {
   InputState input_state_ = InputState::kDrained;
   Time backlogged_since_ = kNever;
   Time overloaded_until_ = Time::min();
-  Time period_end_ = Time::min();
-  Duration stalled_in_period_{};
-  int starved_period_count_ = 0;
 };
 
 }  // namespace shardnat::wire
