@@ -94,6 +94,8 @@ Micros GetAdmissionRecovery(const ObservedRun& run, const Fault& fault,
 void MeasurePacketLoss(const ObservedRun& run, Verdict& verdict) {
   const RunRecord& record = run.GetRecord();
   for (const LostPacket& packet : record.lost_packets) {
+    verdict.GetTimelinePoint(packet.time).unadmitted_packet_count +=
+        packet.time < record.flows[packet.flow].admit;
     if (!packet.was_live) continue;
     const auto describe = [&] {
       const FlowRecord& flow = record.flows[packet.flow];

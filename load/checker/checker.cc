@@ -44,6 +44,11 @@ void CopyCounts(const RunRecord& record, Verdict& verdict) {
     verdict.CountViolation(Metric::kFailedOperationCount, [&] { return text; });
   }
   verdict.gateway_counters = record.gateway_counters;
+  double& owner_change_count = verdict.metrics[Metric::kOwnerChangeCount];
+  for (const char* name : kOwnerChangeCounters) {
+    const auto counter = record.gateway_counters.find(fmt::format("shard.{}", name));
+    if (counter != record.gateway_counters.end()) owner_change_count += counter->second;
+  }
   verdict.topology = record.topology;
 }
 

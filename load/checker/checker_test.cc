@@ -77,6 +77,35 @@ TEST_F(CheckerTest, ErrorBreaksOnlyALiveFlow) {
   EXPECT_EQ(GetMetric(kBrokenFlowCount), 2);
 }
 
+TEST_F(CheckerTest, StallOfALateGeneratorInvalidatesTheRunAndBreaksNoFlow) {
+  FlowRecord& flow = AddFlow(10s, 40s);
+  flow.application_stall_ms = 15'000;
+  EXPECT_EQ(GetMetric(kBrokenFlowCount), 1);
+  flow.has_late_timer = true;
+  record_.lost_packets.push_back({11s, 0, 3, Side::kVm, true});
+  EXPECT_EQ(GetMetric(kBrokenFlowCount), 0);
+  EXPECT_EQ(GetMetric(kGeneratorStalledFlowCount), 1);
+  EXPECT_THAT(GetInvalidReasons(), Contains(HasSubstr("behind its schedule")));
+}
+
+TEST_F(CheckerTest, LateGeneratorExcusesNoErrorAndNoLostRetransmission) {
+  for (int count = 0; count < 2; ++count) {
+    FlowRecord& flow = AddFlow(10s, 40s);
+    flow.has_late_timer = flow.is_audit_unanswered = true;
+  }
+  record_.flows[0].has_received_error = true;
+  record_.lost_packets = {{11s, 1, 3, Side::kVm, true}, {11200ms, 1, 4, Side::kVm, true}};
+  EXPECT_EQ(GetMetric(kBrokenFlowCount), 2);
+}
+
+TEST_F(CheckerTest, CpuLimitExcusesOnlyTenantsThatExceedTheirShare) {
+  AddEvent(Action::kLimitCpu, {10s, 30s}, kAllShards);
+  AddRefusedFlow(20s);
+  EXPECT_EQ(GetMetric(kUnexcusedConnectFailureCount), 1);
+  workload_.tenant_groups.front().exceeds_share = true;
+  EXPECT_EQ(GetMetric(kUnexcusedConnectFailureCount), 0);
+}
+
 TEST_F(CheckerTest, MappingOfAHalfOpenFlowMustSurviveACrash) {
   FlowRecord& flow = AddFlow(9999ms, 70s);
   flow.is_established = false;

@@ -139,7 +139,14 @@ void ExcusePortRefusals(const ObservedRun& run, std::vector<bool>& is_eligible) 
 
 std::vector<bool> FindEligibleFlows(const ObservedRun& run) {
   std::vector<bool> is_eligible;
-  for (const FlowRecord& flow : run.GetRecord().flows) is_eligible.push_back(!flow.is_unanswered);
+  std::vector<bool> exceeds_share;  // By tenant, except for that of the probes.
+  for (const TenantGroup& group : run.GetWorkload().tenant_groups) {
+    exceeds_share.insert(exceeds_share.end(), group.tenant_count, group.exceeds_share);
+  }
+  for (const FlowRecord& flow : run.GetRecord().flows) {
+    is_eligible.push_back(!flow.is_unanswered &&
+                          (flow.tenant >= exceeds_share.size() || !exceeds_share[flow.tenant]));
+  }
   for (const CappedTenant& tenant : FindCappedTenants(run))
     ExcuseCapRefusals(run, tenant, is_eligible);
   ExcusePortRefusals(run, is_eligible);

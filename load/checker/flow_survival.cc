@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/container/flat_hash_set.h"
 #include "load/checker/predicates.h"
 
 namespace shardnat::load {
@@ -52,6 +53,19 @@ std::optional<Micros> FindOutage(std::span<const LostPacket> losses, const Filte
   return std::nullopt;
 }
 
+// Returns the flows with a late timer that lost packets at least kMinOutageSpan apart. Only those
+// have stalled by more than their generator's lag and one retransmission.
+absl::flat_hash_set<FlowIndex> FindLateFlowsWithLastingLoss(const RunRecord& record) {
+  absl::flat_hash_map<FlowIndex, Micros> loss_times;
+  absl::flat_hash_set<FlowIndex> flows;
+  for (const LostPacket& packet : record.lost_packets) {
+    if (!packet.was_live || !record.flows[packet.flow].has_late_timer) continue;
+    const Micros first_time = loss_times.try_emplace(packet.flow, packet.time).first->second;
+    if (std::chrono::abs(packet.time - first_time) >= kMinOutageSpan) flows.insert(packet.flow);
+  }
+  return flows;
+}
+
 void CountBrokenFlows(const ObservedRun& run, const IncidentMap& incidents, Verdict& verdict) {
   const RunRecord& record = run.GetRecord();
   absl::flat_hash_map<std::tuple<Endpoint, Ipv4Address, bool>, std::vector<Micros>> error_times;
@@ -65,22 +79,29 @@ void CountBrokenFlows(const ObservedRun& run, const IncidentMap& incidents, Verd
            std::any_of(entry->second.begin(), entry->second.end(),
                        [&](Micros time) { return flow.IsLive(time); });
   };
-  const auto find_cause = [&](FlowIndex index, const FlowRecord& flow) -> std::string_view {
+  const auto find_error = [&](FlowIndex index, const FlowRecord& flow) -> std::string_view {
     if (flow.has_received_error) return "the VM received a RST or an ICMP error";
     if (has_server_error(flow)) return "the server received a RST or an ICMP error";
     const auto entry = incidents.find(index);
     if (entry != incidents.end() && entry->second.endpoint_change_time != kNoTime) {
       return "the public endpoint changed";
     }
+    return "";
+  };
+  const auto find_stall = [](const FlowRecord& flow) -> std::string_view {
     if (flow.application_stall_ms * 1ms >= kSilentDropTimeout) return "data stayed undelivered";
     return flow.is_audit_unanswered ? "the audit failed" : "";
   };
-  FlowIndex index = 0;
-  for (const FlowRecord& flow : record.flows) {
-    const std::string_view cause = find_cause(index++, flow);
+  const absl::flat_hash_set<FlowIndex> lossy_flows = FindLateFlowsWithLastingLoss(record);
+  for (FlowIndex index = 0; index < record.flows.size(); ++index) {
+    const FlowRecord& flow = record.flows[index];
+    const std::string_view error = find_error(index, flow);
+    const std::string_view cause = error.empty() ? find_stall(flow) : error;
     if (!flow.is_established || cause.empty()) continue;
-    verdict.CountViolation(Metric::kBrokenFlowCount,
-                           [&] { return fmt::format("{}: {}", cause, run.DescribeFlow(flow)); });
+    const bool is_generators = error.empty() && flow.has_late_timer && !lossy_flows.contains(index);
+    verdict.CountViolation(
+        is_generators ? Metric::kGeneratorStalledFlowCount : Metric::kBrokenFlowCount,
+        [&] { return fmt::format("{}: {}", cause, run.DescribeFlow(flow)); });
   }
 }
 
@@ -169,8 +190,9 @@ std::optional<Micros> FindLateOutage(const ObservedRun& run, const FlowRecord& f
 
 void CheckFlowSurvival(const ObservedRun& run, Verdict& verdict) {
   const RunRecord& record = run.GetRecord();
-  verdict.InitializeMetrics({Metric::kBrokenFlowCount, Metric::kLostMappingCount,
-                             Metric::kLateRecoveryFlowCount, Metric::kApplicationStallMs});
+  verdict.InitializeMetrics({Metric::kBrokenFlowCount, Metric::kGeneratorStalledFlowCount,
+                             Metric::kLostMappingCount, Metric::kLateRecoveryFlowCount,
+                             Metric::kApplicationStallMs});
   const IncidentMap incidents = CollectIncidents(record);
   CountBrokenFlows(run, incidents, verdict);
   for (const Fault& fault : run.GetFaults()) {

@@ -52,6 +52,10 @@ void CheckProbeCoverage(const ObservedRun& run, const NodeSet& shards, Micros ti
 void CheckValidity(const ObservedRun& run, Verdict& verdict) {
   verdict.invalid_reasons = run.GetRecord().harness_problems;
   CheckOfferedLoad(run.GetRecord(), verdict);
+  if (const double count = verdict.metrics[Metric::kGeneratorStalledFlowCount]; count > 0) {
+    verdict.invalid_reasons.push_back(
+        fmt::format("{:.0f} flows stalled because their generator was behind its schedule", count));
+  }
   for (const Fault& fault : run.GetFaults()) {
     for (const NodeSet& nodes : fault.affected_nodes) {
       if (nodes.role == Role::kShard) CheckProbeCoverage(run, nodes, fault.interval.begin, verdict);

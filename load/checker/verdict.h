@@ -17,6 +17,7 @@ struct TimelinePoint {
   double delivered_packet_count = 0;
   double lost_packet_count = 0;  // Of live flows.
   double lost_first_packet_count = 0;
+  double unadmitted_packet_count = 0;  // Lost before the admission of their flows, eligible or not.
   double stall_ms = 0;
   double first_packet_p99_ms = 0;
   double route_change_count = 0;

@@ -75,6 +75,7 @@ absl::Status Injector::ExecuteAction() {
     case Action::kPause:
       return PauseNodes();
     case Action::kThrottle:
+    case Action::kLimitCpu:
       return ThrottleNodes();
     case Action::kPartition:
     case Action::kDegradeLink:
@@ -137,7 +138,7 @@ absl::Status Injector::PauseNodes() {
 
 absl::Status Injector::ThrottleNodes() {
   const RunClock& clock = context_.clock;
-  const Micros end = GetScheduledEnd();
+  const Micros end = std::min(GetScheduledEnd(), context_.workload.phases.GetEnd());
   record_.full_effect.begin = record_.interval.begin;
   for (Micros start = record_.interval.begin; start < end && clock.WaitUntil(start);
        start += event_.throttle_period) {

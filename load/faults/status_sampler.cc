@@ -102,6 +102,7 @@ RunRecord SampleShard(const RunContext& context, int shard) {
   RunRecord record;
   CounterAccumulator refusals;
   CounterAccumulator drops;
+  CounterAccumulator owner_changes;
   json incarnation;
   bool is_first_attempt = true;
   do {
@@ -112,10 +113,14 @@ RunRecord SampleShard(const RunContext& context, int shard) {
     incarnation = report->at("incarnation");
     refusals.AddSample(report->at("refused"), has_restarted);
     drops.AddSample(report->at("drops"), has_restarted);
+    CounterMap changes;
+    for (const char* name : kOwnerChangeCounters) changes[name] = report->at("counters").at(name);
+    owner_changes.AddSample(changes, has_restarted);
     record.shard_samples.push_back({context.clock.ReadTime(), shard,
                                     CountUnprotectedSlices(*report), refusals.GetTotalIncrease()});
   } while (WaitForNextSample(context.clock));
   record.AddGatewayCounters("shard.refused", refusals.GetIncreases());
+  record.AddGatewayCounters("shard", owner_changes.GetIncreases());
   record.AddGatewayCounters("shard", drops.GetIncreases());
   return record;
 }

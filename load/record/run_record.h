@@ -49,6 +49,7 @@ struct FlowRecord {
   // An unscripted RST or ICMP error reached the VM while live.
   bool has_received_error : 1 = false;
   bool is_audit_unanswered : 1 = false;
+  bool has_late_timer : 1 = false;  // Its generator was over a second behind its schedule.
 
   bool IsAdmitted() const { return admit != kNoTime; }
   bool IsLive(Micros time) const { return admit <= time && time < end; }
@@ -132,6 +133,9 @@ struct ShardSample {
   // The sum of all refusal counters over the shard's incarnations, since the start of the run.
   uint64_t refusal_count = 0;
 };
+
+// In RunRecord::gateway_counters.
+inline constexpr std::array kOwnerChangeCounters = {"takeover", "handoff"};
 
 // A resolved selector.
 struct NodeSet {

@@ -18,6 +18,8 @@ inline constexpr auto kTimelineSeries = std::to_array<TimelineSeries>({
     {"new_flows", "Admitted flows/s", &TimelinePoint::new_flow_count},
     {"live_flows", "Live flows", &TimelinePoint::live_flow_count},
     {"stall_ms", "Longest probe stall (ms)", &TimelinePoint::stall_ms},
+    {"unadmitted_packets", "Packets lost before admission/s",
+     &TimelinePoint::unadmitted_packet_count},
     {"first_packet_p99_ms", "First-packet delay, p99 (ms)", &TimelinePoint::first_packet_p99_ms},
     {"lost_packets", "Lost packets of live flows/s", &TimelinePoint::lost_packet_count},
     {"lost_first_packets", "Lost first packets/s", &TimelinePoint::lost_first_packet_count},

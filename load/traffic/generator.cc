@@ -12,8 +12,8 @@ constexpr Micros kAuditRetransmissionTime = 5s;
 constexpr Micros kSweepStep = 1ms;
 // The replies to this much of the schedule fit in one read of the thread's input.
 constexpr Micros kMaxScheduleStep = 2ms;
-// A run that ends with a greater lag is invalid, because its audit may be incomplete.
-constexpr Micros kMaxFinalLag = 1s;
+// With a greater lag a flow can stall without a loss, and the audit may be incomplete.
+constexpr Micros kMaxLag = 1s;
 
 }  // namespace
 
@@ -123,10 +123,13 @@ RunRecord Generator::FinishRecord() {
   probes_.FinishProbes(end);
   recorder.RetireTransmissions(kNoTime);
   for (FlowSlot slot = 0; slot < flows.GetSlotCount(); ++slot) {
-    if (Flow* flow = flows.FindFlowInSlot(slot)) recorder.SaveFlow(end, *flow);
+    Flow* flow = flows.FindFlowInSlot(slot);
+    if (flow == nullptr) continue;
+    flow->record.has_late_timer |= end - schedule_time_ > kMaxLag;
+    recorder.SaveFlow(end, *flow);
   }
   RunRecord& record = recorder.GetRecord();
-  if (end - schedule_time_ > kMaxFinalLag) {
+  if (end - schedule_time_ > kMaxLag) {
     record.harness_problems.push_back(fmt::format("generator {} ended {:.1f} s behind its schedule",
                                                   config_.id, ToSeconds(end - schedule_time_)));
   }
@@ -184,6 +187,7 @@ void Generator::DeliverMessage(Micros now, Flow& flow, const Message& message) {
 void Generator::RunTimer(Micros now, const FlowTimer& timer) {
   Flow* flow = context_.GetFlows().FindFlow(timer.flow);
   if (flow == nullptr) return;
+  flow->record.has_late_timer |= now - schedule_time_ > kMaxLag;
   if (timer.kind != FlowTimer::Kind::kRelease && context_.StopIfExpired(now, *flow)) return;
   switch (timer.kind) {
     case FlowTimer::Kind::kServerReception:

@@ -9,6 +9,9 @@ namespace {
 
 constexpr double kMaxMultiplier = 1000;
 constexpr int kMaxFlowsPerTenant = 100'000'000;
+// Shorter than a heartbeat interval, so that a limited node is late but never silent.
+constexpr Micros kCpuLimitPeriod = 10ms;
+constexpr double kMinCpuFraction = 0.01;
 
 using AliasRoles = std::map<std::string, Role>;
 
@@ -56,6 +59,14 @@ void ReadActionFields(const TableReader& table, const Workload& workload, Worklo
       table.ReadDuration(table.Require("run_ms"), event.throttle_run);
       table.ReadDuration(table.Require("period_ms"), event.throttle_period);
       break;
+    case Action::kLimitCpu: {
+      ReadTarget(table, event);
+      double fraction = 1;
+      table.ReadNumber(table.Require("cpu_fraction"), fraction, kMinCpuFraction, 1);
+      event.throttle_period = kCpuLimitPeriod;
+      event.throttle_run = FromSeconds(fraction * ToSeconds(kCpuLimitPeriod));
+      break;
+    }
     case Action::kPartition:
       ReadLinkEnds(table, event);
       break;
@@ -141,6 +152,7 @@ absl::StatusOr<Role> ValidateSelector(const Selector& selector, std::optional<Ro
 
 std::optional<Role> GetRequiredRole(Action action) {
   switch (action) {
+    case Action::kLimitCpu:
     case Action::kCloseFlows:
     case Action::kAddShard:
     case Action::kDrain:

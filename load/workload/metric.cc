@@ -9,6 +9,7 @@ namespace shardnat::load {
 std::string_view GetName(Metric metric) {
   constexpr auto kNames = std::to_array<std::string_view>({
       "broken_flow_count",
+      "generator_stalled_flow_count",
       "misdelivered_packet_count",
       "corrupted_packet_count",
       "invalid_packet_forwarded_count",
@@ -43,6 +44,7 @@ std::string_view GetName(Metric metric) {
       "lost_packet_count",
       "duplicate_packet_count",
       "route_change_count",
+      "owner_change_count",
       "unscripted_exit_count",
       "failed_operation_count",
       "shard_session_imbalance",

@@ -9,6 +9,7 @@ namespace shardnat::load {
 // docs/load-testing.md defines each metric.
 enum class Metric : uint8_t {
   kBrokenFlowCount,
+  kGeneratorStalledFlowCount,
   kMisdeliveredPacketCount,
   kCorruptedPacketCount,
   kInvalidPacketForwardedCount,
@@ -43,6 +44,7 @@ enum class Metric : uint8_t {
   kLostPacketCount,
   kDuplicatePacketCount,
   kRouteChangeCount,
+  kOwnerChangeCount,
   kUnscriptedExitCount,
   kFailedOperationCount,
   kShardSessionImbalance,

@@ -83,6 +83,7 @@ struct TenantGroup {
   std::optional<int64_t> session_cap;
   bool scales_session_cap = true;
   bool scales_tenant_count = true;
+  bool exceeds_share = false;  // Of the shards' CPU time, so its new flows may be refused.
 };
 
 inline constexpr int kMaxServerPortCount = 256;
@@ -130,6 +131,7 @@ enum class Action : uint8_t {
   kRestart,
   kPause,
   kThrottle,
+  kLimitCpu,
   kPartition,
   kDegradeLink,
   kAddShard,
@@ -145,9 +147,9 @@ enum class Action : uint8_t {
   kRollingRestart,
 };
 inline constexpr auto kActionNames = std::to_array<std::string_view>(
-    {"crash", "restart", "pause", "throttle", "partition", "degrade_link", "add_shard", "drain",
-     "stop_when_drained", "delay_map", "restart_hosts", "set_session_cap", "scale_arrivals",
-     "open_flows", "close_flows", "send_invalid_packets", "rolling_restart"});
+    {"crash", "restart", "pause", "throttle", "limit_cpu", "partition", "degrade_link", "add_shard",
+     "drain", "stop_when_drained", "delay_map", "restart_hosts", "set_session_cap",
+     "scale_arrivals", "open_flows", "close_flows", "send_invalid_packets", "rolling_restart"});
 
 struct LinkImpairment {
   double loss_fraction = 0;
