@@ -149,7 +149,9 @@ InputState TrafficThread::ReadServerQueue() {
 
 void TrafficThread::ReceiveCapturedPacket(Time arrival_time, Bytes packet) {
   if (packet::ipv4::GetDestinationAddress(packet) != context_.fabric.host_address) {
-    return generator_.ReceiveAtServer(context_.ToRunTime(arrival_time), packet);
+    // As for any IP stack, what follows the packet in its frame is padding.
+    const size_t size = std::min<size_t>(packet.size(), packet::ipv4::GetTotalSize(packet));
+    return generator_.ReceiveAtServer(context_.ToRunTime(arrival_time), packet.first(size));
   }
   const uint8_t* udp_header = &packet[kIpHeaderSize];
   const Endpoint source{{Load32(&packet[packet::ipv4::kSourceOffset])},

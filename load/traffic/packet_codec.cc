@@ -104,6 +104,7 @@ DecodedPacket::Kind DecodeTransport(Bytes packet, PacketFields& fields) {
     fields.tcp_flags = transport[13];
   }
   const Bytes body = packet.subspan(header_size);
+  if (body.empty() && fields.tcp_flags == kTcpAck) return Kind::kBareAck;
   if (body.size() < kTagSize || body[0] != kExperimentalTcpOption || body[1] != kTagSize) {
     return (fields.tcp_flags & kTcpRst) != 0 ? Kind::kError : Kind::kCorrupted;
   }

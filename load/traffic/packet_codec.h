@@ -69,6 +69,8 @@ struct DecodedPacket {
     // A RST without a tag, or an ICMP error. `fields` holds the protocol and endpoints of the flow
     // that it reports on, with the recipient as the destination.
     kError,
+    // A segment with only an ACK and no tag, as a gateway makes from a copy of first data.
+    kBareAck,
     kCorrupted,  // Has a wrong length, checksum or payload. `fields` has at most the addresses.
   };
 
