@@ -12,7 +12,8 @@ namespace shardnat::bpf {
 struct NextHop {
   std::array<uint8_t, 6> destination_mac{};  // In the order of an Ethernet header.
   std::array<uint8_t, 6> source_mac{};
-  uint32_t interface_index = 0;
+  uint32_t interface_index = 0;  // For a VLAN, that of its parent.
+  uint32_t vlan_id = 0;
 
   bool operator==(const NextHop&) const = default;
 };

@@ -32,7 +32,25 @@ absl::Status NextHopTable::Refresh() {
     has_outdated_entries_ |= entry.has_value();
     entry = next_hop;
   }
+  const absl::Status status =
+      entries_[kInternetDestination] ? absl::OkStatus() : CheckInternetRoute(netlink);
+  const std::scoped_lock lock(mutex_);
+  internet_status_ = status;
   return absl::OkStatus();
+}
+
+absl::Status NextHopTable::GetInternetStatus() const {
+  const std::scoped_lock lock(mutex_);
+  return internet_status_;
+}
+
+absl::Status NextHopTable::CheckInternetRoute(io::NetlinkSocket& netlink) const {
+  const absl::StatusOr<io::Route> route = io::FindRoute(netlink, internet_address_);
+  if (!route.ok()) return absl::OkStatus();  // The uplink's probes report that.
+  if (route->gateway && std::holds_alternative<io::Ipv6Gateway>(*route->gateway)) {
+    return MakeFailedPrecondition("the route to the internet has an IPv6 next hop");
+  }
+  return find_output_(route->GetInterfaceName()).status();
 }
 
 std::vector<Ipv4Address> NextHopTable::SelectDestinations() {
@@ -71,7 +89,8 @@ std::optional<NextHop> NextHopTable::ResolveDestination(io::NetlinkSocket& netli
 std::optional<NextHop> NextHopTable::ResolveNeighbor(const io::Route& route,
                                                      Ipv4Address neighbor) const {
   const std::string name = route.GetInterfaceName();
-  if (!interface_names_.contains(name)) return std::nullopt;
+  const absl::StatusOr<NextHop> output = find_output_(name);
+  if (!output.ok()) return std::nullopt;
   const absl::StatusOr<io::NetworkInterface> interface = io::NetworkInterface::Open(name);
   if (!interface.ok()) return std::nullopt;
   const std::optional<io::Neighbor> entry = interface->FindNeighbor(neighbor);
@@ -79,7 +98,7 @@ std::optional<NextHop> NextHopTable::ResolveNeighbor(const io::Route& route,
   if (!entry || !entry->is_static) interface->RefreshNeighbor(neighbor).IgnoreError();
   const absl::StatusOr<io::MacAddress> source = interface->GetMacAddress();
   if (!entry || !source.ok()) return std::nullopt;
-  return NextHop{entry->address, *source, route.interface_index};
+  return NextHop{entry->address, *source, output->interface_index, output->vlan_id};
 }
 
 }  // namespace shardnat::bpf

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -17,12 +18,13 @@ namespace shardnat::bpf {
 // program leaves the packets of a destination without an entry to a worker, and so to the kernel.
 class NextHopTable {
  public:
-  // Only routes through `interface_names`, which must be able to send XDP frames, get an entry.
+  // Returns the device and VLAN of a NextHop for an interface, or why XDP cannot send on it.
+  using OutputFinder = std::function<absl::StatusOr<NextHop>(const std::string& interface_name)>;
+
   // The route of `internet_address` stands for kInternetDestination.
-  NextHopTable(int map_descriptor, std::set<std::string> interface_names,
-               Ipv4Address internet_address)
+  NextHopTable(int map_descriptor, OutputFinder find_output, Ipv4Address internet_address)
       : map_descriptor_(map_descriptor),
-        interface_names_(std::move(interface_names)),
+        find_output_(std::move(find_output)),
         internet_address_(internet_address) {}
 
   // Any thread may call it. The entry follows a later Refresh().
@@ -31,19 +33,23 @@ class NextHopTable {
   // After an entry has changed, the next call resolves all, because many can share its gateway.
   // Call it periodically, on one thread in the interfaces' network namespace.
   absl::Status Refresh();
+  // Why the program cannot use the current route to the internet, or OK. Thread-safe.
+  absl::Status GetInternetStatus() const;
 
  private:
   using NeighborCache = std::map<std::pair<uint32_t, Ipv4Address>, std::optional<NextHop>>;
 
   std::vector<Ipv4Address> SelectDestinations();
+  absl::Status CheckInternetRoute(io::NetlinkSocket& netlink) const;
   std::optional<NextHop> ResolveDestination(io::NetlinkSocket& netlink, Ipv4Address destination,
                                             NeighborCache& cache) const;
   std::optional<NextHop> ResolveNeighbor(const io::Route& route, Ipv4Address neighbor) const;
 
   const int map_descriptor_;
-  const std::set<std::string> interface_names_;
+  const OutputFinder find_output_;
   const Ipv4Address internet_address_;
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
+  absl::Status internet_status_;            // Guarded by `mutex_`.
   std::set<Ipv4Address> new_destinations_;  // Guarded by `mutex_`.
   std::map<Ipv4Address, std::optional<NextHop>> entries_;
   Ipv4Address cursor_;

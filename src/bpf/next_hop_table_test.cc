@@ -20,7 +20,11 @@ TEST_F(NextHopTableTest, EntriesFollowTheKernelsRoutesAndNeighbors) {
   RunCommand("ip neighbor add 10.0.1.4 lladdr 02:00:00:00:00:04 dev other");
   const os::FileDescriptor map(bpf_map_create(BPF_MAP_TYPE_HASH, "next_hops", sizeof(Ipv4Address),
                                               sizeof(NextHop), 4096, nullptr));
-  NextHopTable table(map.Get(), {"uplink"}, Ipv4Address::FromOctets(203, 0, 113, 1));
+  const auto find_output = [](const std::string& name) -> absl::StatusOr<NextHop> {
+    if (name != "uplink") return absl::NotFoundError(name);
+    return NextHop{.interface_index = 7, .vlan_id = 100};
+  };
+  NextHopTable table(map.Get(), find_output, Ipv4Address::FromOctets(203, 0, 113, 1));
   // Returns the last byte of the neighbor's MAC address, or 0 if there is no entry.
   const auto find_neighbor = [&](Ipv4Address destination) {
     table.AddDestination(destination);
@@ -28,6 +32,8 @@ TEST_F(NextHopTableTest, EntriesFollowTheKernelsRoutesAndNeighbors) {
     NextHop next_hop;
     if (bpf_map_lookup_elem(map.Get(), &destination, &next_hop) == 0) {
       EXPECT_EQ(next_hop.source_mac.back(), 1);
+      EXPECT_EQ(next_hop.interface_index, 7);
+      EXPECT_EQ(next_hop.vlan_id, 100);
     }
     return next_hop.destination_mac.back();
   };
@@ -52,6 +58,10 @@ TEST_F(NextHopTableTest, EntriesFollowTheKernelsRoutesAndNeighbors) {
     ASSERT_EQ(bpf_map_lookup_elem(map.Get(), &host, &next_hop), 0);
     ASSERT_EQ(next_hop.destination_mac.back(), 2);
   }
+  EXPECT_EQ(table.GetInternetStatus(), absl::OkStatus());
+  RunCommand("ip route replace default via 10.0.1.4");
+  EXPECT_EQ(find_neighbor(kInternetDestination), 0);
+  EXPECT_EQ(table.GetInternetStatus(), absl::NotFoundError("other"));
   RunCommand("ip route delete default");
   EXPECT_EQ(find_neighbor(kInternetDestination), 0);
 }

@@ -18,16 +18,20 @@
 // call. Its parameters must have C types.
 #define SHARDNAT_BPF_FUNCTION extern "C" __attribute__((noinline)) int
 
-// Defines a map with one entry, a number that the loader can change. It states sizes instead of
-// types, because the kernel rejects the BTF of C++ classes.
-#define SHARDNAT_BPF_MAP(name, map_type, key_bytes, value_bytes, flags) \
-  struct name##_definition {                                            \
-    int (*type)[map_type];                                              \
-    int (*key_size)[key_bytes];                                         \
-    int (*value_size)[value_bytes];                                     \
-    int (*max_entries)[1];                                              \
-    int (*map_flags)[flags];                                            \
+// Defines a map. It states sizes instead of types, because the kernel rejects the BTF of C++
+// classes.
+#define SHARDNAT_BPF_SIZED_MAP(name, map_type, key_bytes, value_bytes, flags, entry_count) \
+  struct name##_definition {                                                               \
+    int (*type)[map_type];                                                                 \
+    int (*key_size)[key_bytes];                                                            \
+    int (*value_size)[value_bytes];                                                        \
+    int (*max_entries)[entry_count];                                                       \
+    int (*map_flags)[flags];                                                               \
   } name __attribute__((section(".maps"), used))
+
+// A map with one entry, a number that the loader can change.
+#define SHARDNAT_BPF_MAP(name, map_type, key_bytes, value_bytes, flags) \
+  SHARDNAT_BPF_SIZED_MAP(name, map_type, key_bytes, value_bytes, flags, 1)
 
 // An array that the process maps into its memory.
 #define SHARDNAT_BPF_ARRAY(name, Entry) \

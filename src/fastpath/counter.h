@@ -9,6 +9,8 @@ namespace shardnat::fastpath {
 enum class Counter : uint8_t {
   kOutboundTranslated,
   kInboundTranslated,
+  kOutboundSentByWorker,  // These two were translated, but XDP could not send them.
+  kInboundSentByWorker,
   kPassedToWorker,
   kPassedToKernel,
   kProbeAnswered,

@@ -1,5 +1,7 @@
 #include "io/netlink_socket.h"
 
+#include <poll.h>
+
 #include "os/system_error.h"
 
 namespace shardnat::io {
@@ -32,6 +34,22 @@ absl::Status NetlinkSocket::SendRequest(std::string_view error_context, ReplyHan
     result = mnl_cb_run(buffer_.data(), result, /*seq=*/0, /*portid=*/0, call_handler, &handler);
   }
   return os::CheckSystemCall(result, "{}", error_context);
+}
+
+absl::Status NetlinkSocket::JoinGroup(int group) {
+  RETURN_IF_ERROR(os::CheckSystemCall(mnl_socket_bind(socket_.get(), 0, MNL_SOCKET_AUTOPID),
+                                      "cannot bind a netlink socket"));
+  return os::CheckSystemCall(
+      mnl_socket_setsockopt(socket_.get(), NETLINK_ADD_MEMBERSHIP, &group, sizeof(group)),
+      "cannot join the netlink group {}", group);
+}
+
+bool NetlinkSocket::WaitForNotification(Duration timeout) {
+  pollfd entry{.fd = mnl_socket_get_fd(socket_.get()), .events = POLLIN};
+  if (poll(&entry, 1, static_cast<int>(timeout / 1ms)) <= 0) return false;
+  while (recv(entry.fd, nullptr, 0, MSG_DONTWAIT) >= 0) {
+  }
+  return true;
 }
 
 Bytes GetAttributes(const nlmsghdr& message, size_t header_size) {

@@ -10,6 +10,7 @@
 
 #include "absl/status/statusor.h"
 #include "base/bytes.h"
+#include "base/time.h"
 
 namespace shardnat::io {
 
@@ -32,6 +33,12 @@ class NetlinkSocket {
   // Sends the request and passes each reply to `handler`. An error is "<error_context>: <the
   // kernel's error>". Replies may remain unread after an error, so open another socket then.
   absl::Status SendRequest(std::string_view error_context, ReplyHandler handler = {});
+
+  // Subscribes to `group`, such as RTNLGRP_LINK. Such a socket must send no request.
+  absl::Status JoinGroup(int group);
+  // Discards the notifications that have arrived, or else the next within `timeout`. Returns
+  // whether there was one.
+  bool WaitForNotification(Duration timeout);
 
  private:
   // The kernel's dumps use datagrams of up to this size.

@@ -55,7 +55,7 @@ constexpr auto kNodeRules = std::to_array<NodeRule>({
     {"router_impaired", "router-", kWarning, "impaired", true,
      "impaired by a slow or lossy uplink or path to a slice; traffic prefers other routers"},
     {"xdp_off", "", kInfo, "xdp", false,
-     "no XDP program{}; every packet passes through the process, which is slower", "xdp_problem"},
+     "XDP is bypassed{}; packets pass through the process, which is slower", "xdp_problem"},
 });
 
 // Returns the detail, possibly empty, if the node has the problem.

@@ -28,10 +28,10 @@ absl::Status RouterFastPath::LoadProgram(const config::RouterConfig& config) {
       GetWorkerEndpoint(config.node.listen, 0, SocketIndex::kSecondary)};
   ASSIGN_OR_RETURN(kernel_, fabric::KernelForwarder::Load(config.fabric, listener));
   tables_ = kernel_->tables();
-  ASSIGN_OR_RETURN(const auto listeners, kernel_->MapListener());
-  attachment_.emplace(kernel_->object(), underlay_name, config.uplink_route.interface,
-                      listeners.front().uplink);
-  next_hops_.emplace(kernel_->GetNextHopMapDescriptor(), attachment_->GetInterfaceNames(),
+  ASSIGN_OR_RETURN(attachment_, bpf::Attachment::Create(kernel_->object(), underlay_name,
+                                                        config.uplink_route.interface));
+  next_hops_.emplace(kernel_->GetNextHopMapDescriptor(),
+                     std::bind_front(&bpf::Attachment::FindOutput, attachment_.get()),
                      config.uplink_route.lookup_address);
   return absl::OkStatus();
 }

@@ -26,19 +26,25 @@ class RouterFastPath {
   absl::Status ConnectWorker(Worker& worker, fabric::Router& core);
   // Replaces the program of any earlier process.
   absl::Status AttachProgram() { return attachment_ ? attachment_->Attach() : absl::OkStatus(); }
-  // These two are those of bpf::Attachment, and do nothing without XDP.
+  // These four are those of bpf::Attachment, and do nothing without XDP.
   void RestoreProgram() {
     if (attachment_) attachment_->Restore();
   }
   absl::Status GetProgramStatus() const {
     return attachment_ ? attachment_->GetStatus() : absl::OkStatus();
   }
+  absl::Status GetRedirectStatus() const {
+    return attachment_ ? attachment_->GetRedirectStatus() : absl::OkStatus();
+  }
+  void AddDropCounters(CounterMap& total) const {
+    if (attachment_) attachment_->AddDropCounters(total);
+  }
   // Call it periodically with the addresses of the shards. It also refreshes the UplinkFilter.
   absl::Status RefreshNextHops(const std::set<Ipv4Address>& addresses);
 
  private:
   explicit RouterFastPath(const config::RouterConfig& config)
-      : uplink_filter_(config.uplink_route.interface, config.node.listen.address) {}
+      : uplink_filter_(config.uplink_route, config.node.listen.address) {}
 
   absl::Status LoadProgram(const config::RouterConfig& config);
   InputState ReadQueue(fabric::Router& core) const;
@@ -46,7 +52,7 @@ class RouterFastPath {
   UplinkFilter uplink_filter_;
   nat::Arena arena_;
   std::optional<fabric::KernelForwarder> kernel_;
-  std::optional<bpf::Attachment> attachment_;
+  std::unique_ptr<bpf::Attachment> attachment_;
   std::optional<bpf::NextHopTable> next_hops_;
   fabric::TableSet tables_;
 };

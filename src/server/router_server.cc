@@ -105,7 +105,14 @@ absl::StatusOr<config::NodeSettings> RouterServer::ApplyConfig(const config::Sou
   return config.node;
 }
 
+absl::Status RouterServer::GetProgramStatus() const {
+  absl::Status status = fast_path_->GetProgramStatus();
+  status.Update(fast_path_->GetRedirectStatus());
+  return status;
+}
+
 absl::Status RouterServer::AddDeviceDropCounters(CounterMap& total) const {
+  fast_path_->AddDropCounters(total);
   return uplink_ ? uplink_->AddDropCounters(total) : absl::OkStatus();
 }
 

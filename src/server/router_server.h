@@ -28,7 +28,8 @@ class RouterServer final : public CoreServer<fabric::Router, config::RouterConfi
   // Returns why the kernel does not forward between the uplink device and the internet, or OK.
   // Thread-safe.
   absl::Status GetUplinkStatus() const;
-  absl::Status GetProgramStatus() const { return fast_path_->GetProgramStatus(); }
+  // Why workers must forward packets that XDP should, or OK.
+  absl::Status GetProgramStatus() const;
   // Whether upstream may not have the exported routes yet. Thread-safe.
   bool HasPendingRoutes() const;
 

@@ -48,11 +48,11 @@ absl::Status ShardFastPath::LoadProgram(const config::ShardConfig& config) {
   ASSIGN_OR_RETURN(kernel_, fastpath::KernelFastPath::Load(config.fast_path, listener,
                                                            kQueueByteCount, random_));
   tables_ = kernel_->tables();
-  ASSIGN_OR_RETURN(const auto listeners, kernel_->MapListener());
   // Many drivers send redirected frames only while they have a program.
-  attachment_.emplace(kernel_->object(), underlay_name, config.uplink.interface,
-                      listeners.front().uplink);
-  next_hops_.emplace(kernel_->GetNextHopMapDescriptor(), attachment_->GetInterfaceNames(),
+  ASSIGN_OR_RETURN(attachment_, bpf::Attachment::Create(kernel_->object(), underlay_name,
+                                                        config.uplink.interface));
+  next_hops_.emplace(kernel_->GetNextHopMapDescriptor(),
+                     std::bind_front(&bpf::Attachment::FindOutput, attachment_.get()),
                      config.uplink.lookup_address);
   return next_hops_->Refresh();
 }

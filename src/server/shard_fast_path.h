@@ -35,17 +35,27 @@ class ShardFastPath {
   absl::Status ConnectWorker(Worker& worker, shard::ShardWorker& core);
   // Call it periodically, on one thread. It also refreshes the UplinkFilter.
   absl::Status RefreshNextHops();
-  // These two are those of bpf::Attachment, and do nothing without XDP.
+  // These four are those of bpf::Attachment, and do nothing without XDP.
   void RestoreProgram() {
     if (attachment_) attachment_->Restore();
   }
   absl::Status GetProgramStatus() const {
     return attachment_ ? attachment_->GetStatus() : absl::OkStatus();
   }
+  absl::Status GetRedirectStatus() const {
+    return attachment_ ? attachment_->GetRedirectStatus() : absl::OkStatus();
+  }
+  void AddDropCounters(CounterMap& total) const {
+    if (attachment_) attachment_->AddDropCounters(total);
+  }
+  // See bpf::NextHopTable::GetInternetStatus().
+  absl::Status GetInternetStatus() const {
+    return next_hops_ ? next_hops_->GetInternetStatus() : absl::OkStatus();
+  }
 
  private:
   explicit ShardFastPath(const config::ShardConfig& config)
-      : uplink_filter_(config.uplink.interface, config.node.listen.address) {}
+      : uplink_filter_(config.uplink, config.node.listen.address) {}
 
   absl::Status LoadProgram(const config::ShardConfig& config);
   InputState ReadQueue(Time& now, int worker_index, shard::ShardWorker& core);
@@ -56,7 +66,7 @@ class ShardFastPath {
   nat::Arena arena_;  // Has the tables without XDP.
   Ipv4Address address_;
   std::optional<fastpath::KernelFastPath> kernel_;
-  std::optional<bpf::Attachment> attachment_;
+  std::unique_ptr<bpf::Attachment> attachment_;
   std::optional<bpf::NextHopTable> next_hops_;
   fastpath::TableSet tables_;
   std::deque<io::RawIpSocket> uplinks_;

@@ -121,12 +121,14 @@ absl::Status ShardServer::StartWorkers() {
                               bgp_session = BgpSessionCheck()](absl::Status result) mutable {
     if (watchdog_) watchdog_->SendHeartbeat();
     absl::Status session_status;
+    // Pings leave through the kernel, and so miss a driver that refuses XDP's frames.
+    absl::Status program_status = fast_path_->GetRedirectStatus();
     // On the BGP fabric no router probes the shard, and no packet arrives without these two.
     if (slice_exporter_) {
       session_status = bgp_session.CheckSession(os::ReadClock());
-      const absl::Status program_status = GetProgramStatus();
-      if (!program_status.ok() && shard::UplinkMonitor::IsUsable(result)) result = program_status;
+      program_status.Update(fast_path_->GetProgramStatus());
     }
+    if (!program_status.ok() && shard::UplinkMonitor::IsUsable(result)) result = program_status;
     const absl::Status previous_status = monitor.status();
     if (monitor.RecordProbe(result, session_status)) HandleUplinkChange(monitor, previous_status);
   };
@@ -135,6 +137,13 @@ absl::Status ShardServer::StartWorkers() {
                                      shard::UplinkMonitor::kProbeInterval,
                                      /*timeout=*/1s, handle_result));
   return absl::OkStatus();
+}
+
+absl::Status ShardServer::GetProgramStatus() const {
+  absl::Status status = fast_path_->GetProgramStatus();
+  status.Update(fast_path_->GetRedirectStatus());
+  status.Update(fast_path_->GetInternetStatus());
+  return status;
 }
 
 void ShardServer::HandleUplinkChange(const shard::UplinkMonitor& monitor,

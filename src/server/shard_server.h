@@ -34,7 +34,8 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   Incarnation GetIncarnation() const { return incarnation_; }
   // See config::AdaptTimingToPeers().
   const std::string& GetAdaptedTiming() const { return adapted_timing_; }
-  absl::Status GetProgramStatus() const { return fast_path_->GetProgramStatus(); }
+  // Why workers must forward packets that XDP should, or OK.
+  absl::Status GetProgramStatus() const;
   bool IsStoreOverQuota() const { return etcd_->IsOverQuota(); }
   bool HasPendingRoutes() const { return slice_exporter_ && slice_exporter_->HasPendingRoutes(); }
   const flowlog::FlowLog& GetFlowLog() const { return *flow_log_; }
@@ -50,6 +51,10 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   // With a null `new_config`, does nothing unless the machine's addresses have changed.
   absl::Status ReloadWorkers(const shard::ShardConfig* new_config);
   void HandleUplinkChange(const shard::UplinkMonitor& monitor, const absl::Status& previous_status);
+  absl::Status AddDeviceDropCounters(CounterMap& total) const override {
+    fast_path_->AddDropCounters(total);
+    return absl::OkStatus();
+  }
   void RunMaintenance() override;
   bool ContinueShutdown(Duration shutdown_duration) override;
   // Returns true once other shards have every session.

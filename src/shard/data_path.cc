@@ -167,8 +167,10 @@ void DataPath::AddToStatus(ShardStatus& status) const {
         tables_.ReadCounter(counter);
   }
   // The totals, to which the slices add their own packets.
-  status.counters["outbound_translated"] += tables_.ReadCounter(Counter::kOutboundTranslated);
-  status.counters["inbound_translated"] += tables_.ReadCounter(Counter::kInboundTranslated);
+  status.counters["outbound_translated"] += tables_.ReadCounter(Counter::kOutboundTranslated) +
+                                            tables_.ReadCounter(Counter::kOutboundSentByWorker);
+  status.counters["inbound_translated"] += tables_.ReadCounter(Counter::kInboundTranslated) +
+                                           tables_.ReadCounter(Counter::kInboundSentByWorker);
 }
 
 }  // namespace shardnat::shard

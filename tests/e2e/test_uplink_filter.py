@@ -1,4 +1,4 @@
-"""Tunnel datagrams that arrive on `uplink.interface` and pass the XDP program."""
+"""Tunnel datagrams that arrive on the uplink and pass the XDP program."""
 
 import socket
 
@@ -10,8 +10,9 @@ from harness.waiting import wait_until
 DATAGRAM = bytes([0x81, 2]) + bytes(2000)
 
 
+@pytest.mark.parametrize("is_configured", [True, False])
 @pytest.mark.parametrize(("node", "port"), [("shard-0", 7400), ("router-0", 7401)])
-def test_worker_reads_no_datagram_from_the_uplink(start_cluster, node, port):
+def test_worker_reads_no_datagram_from_the_uplink(start_cluster, node, port, is_configured):
     cluster = start_cluster(shards=2, hosts=1)
     cluster.stop_node(node)
     cluster.run_in(node, "ip", "link", "add", "uplink0", "type", "veth", "peer", "peer0",
@@ -20,7 +21,11 @@ def test_worker_reads_no_datagram_from_the_uplink(start_cluster, node, port):
                                   ("host-0", "peer0", "192.0.2.2/30")]:
         cluster.run_in(name, "ip", "address", "add", address, "dev", device)
         cluster.run_in(name, "ip", "link", "set", device, "up")
-    cluster.run("cluster", "start", node, "--set=uplink.interface=uplink0")
+    if is_configured:
+        cluster.run("cluster", "start", node, "--set=uplink.interface=uplink0")
+    else:
+        cluster.run_in(node, "ip", "route", "add", "203.0.113.1", "via", "192.0.2.2")
+        cluster.run("cluster", "start", node)
 
     def count_drops():
         drops = cluster.get_node_status(node)["drops"]

@@ -1,6 +1,6 @@
 // The XDP program of a router: the forwarder, and the Ethernet frames around its packets.
 
-#include "bpf/underlay.h"
+#include "bpf/interfaces.h"
 #include "bpf/worker_queue_writer.h"
 #include "fabric/account.h"
 #include "fabric/forwarder.h"
@@ -66,7 +66,7 @@ class FrameProcessor {
     is_datagram_ = bpf::ReadUdpEndpoints(begin, end, source_, destination) &&
                    destination == listener_.endpoint;
     if (!is_datagram_) return finder.RoutePlainPacket(begin + kIpOffset, end);
-    if (listener_.uplink.Contains(frame_.GetInterfaceIndex())) {
+    if (bpf::IsFrameFromUplink()) {
       verdict_.outcome = Outcome::kDatagramFromUplink;
       return;
     }
@@ -85,7 +85,7 @@ class FrameProcessor {
   }
 
   int ForwardFrame(CpuEntry& cpu, uint32_t cpu_index) {
-    const auto* next_hop = bpf::FindValue<bpf::NextHop>(&next_hops, verdict_.route.address);
+    const auto* next_hop = bpf::FindUsableNextHop(&next_hops, verdict_.route.address, frame_);
     // The worker's socket can resolve the neighbor, and needs no room in front of the packet.
     if (next_hop == nullptr || (!is_datagram_ && !frame_.MoveBegin(kIpOffset - kBodyOffset))) {
       verdict_.outcome = Outcome::kPassedToWorker;
@@ -104,7 +104,7 @@ class FrameProcessor {
                          {verdict_.route.address, verdict_.route.port},
                          sizeof(tunnel::HopHeader) + verdict_.body_size);
     StoreUnaligned(begin + kDatagramOffset, verdict_.hop);
-    return bpf::SendToNextHop(frame_, *next_hop);
+    return bpf::SendOnInterface(frame_, *next_hop);
   }
 
   void QueueFrame() {
@@ -140,7 +140,9 @@ SHARDNAT_XDP_PROGRAM shardnat_router(xdp_md* context) {
   auto* cpu = bpf::FindValue<CpuEntry>(&cpus, cpu_index);
   const auto* listener_entry = bpf::FindValue<Listener>(&listener, uint32_t{0});
   if (router_entry == nullptr || cpu == nullptr || listener_entry == nullptr) return XDP_ABORTED;
-  return FrameProcessor(context, *router_entry, *listener_entry).ProcessFrame(*cpu, cpu_index);
+  return bpf::HandleUntaggedFrame(context, [&] {
+    return FrameProcessor(context, *router_entry, *listener_entry).ProcessFrame(*cpu, cpu_index);
+  });
 }
 
 }  // namespace shardnat::fabric

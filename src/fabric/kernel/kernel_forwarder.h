@@ -22,10 +22,6 @@ class KernelForwarder {
   }
 
   const bpf::Object& object() const { return *object_; }
-  // The program's copy of the listener, as one element.
-  absl::StatusOr<std::span<Listener>> MapListener() {
-    return object_->MapArray<Listener>("listener");
-  }
   const TableSet& tables() const { return tables_; }
   // Its events are WakeupEvents.
   bpf::WorkerQueue& GetQueue() const { return *queue_; }

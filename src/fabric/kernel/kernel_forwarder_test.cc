@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/check.h"
+#include "bpf/ingress_table.h"
 #include "bpf/next_hop.h"
 #include "fabric/copy_reader.h"
 #include "fabric/incoming_paths.h"
@@ -363,8 +364,9 @@ TEST_F(KernelForwarderTest, ProgramWithoutAWorkerLeavesAllToTheKernel) {
 }
 
 TEST_F(KernelForwarderTest, UplinkCarriesNoTunnel) {
-  constexpr uint32_t kBondIndex = 99;
-  LoadProgram({kRouterEndpoint, {{kBondIndex, kLoopbackIndex}}});
+  const io::LinkStack bond{.device = {.index = 99}, .receivers = {{.index = kLoopbackIndex}}};
+  bpf::IngressTable table(kernel_->object().GetMapDescriptor("ingress_roles"));
+  ASSERT_EQ(table.Update(/*underlay=*/{}, &bond), absl::OkStatus());
   EXPECT_EQ(RunProgram(BuildTunnelFrame(BuildDatagram({.slice = SliceId{0}}, {}))).action,
             XDP_DROP);
   EXPECT_EQ(kernel_->tables().CountOutcomes(Outcome::kDatagramFromUplink), 1);

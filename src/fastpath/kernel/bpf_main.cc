@@ -1,6 +1,6 @@
 // The XDP program of a shard: the Translator, and the Ethernet frames around its packets.
 
-#include "bpf/underlay.h"
+#include "bpf/interfaces.h"
 #include "bpf/wakeup_state.h"
 #include "bpf/worker_queue_writer.h"
 #include "fastpath/kernel/listener.h"
@@ -141,9 +141,12 @@ class FrameFinisher {
   }
 
   int SendFrame(Ipv4Address destination) {
-    const auto* next_hop = bpf::FindValue<bpf::NextHop>(&next_hops, destination);
-    return next_hop != nullptr ? bpf::SendToNextHop(frame_, *next_hop)
-                               : QueueFrame(RecordType::kUnroutedPacket, kIpOffset);
+    const auto* next_hop = bpf::FindUsableNextHop(&next_hops, destination, frame_);
+    if (next_hop != nullptr) return bpf::SendOnInterface(frame_, *next_hop);
+    verdict_.outcome = verdict_.outcome == Counter::kOutboundTranslated
+                           ? Counter::kOutboundSentByWorker
+                           : Counter::kInboundSentByWorker;
+    return QueueFrame(RecordType::kUnroutedPacket, kIpOffset);
   }
 
   int QueueFrame(RecordType type, uint64_t offset) {
@@ -197,7 +200,7 @@ SHARDNAT_BPF_FUNCTION TranslateFrame(xdp_md* context) {
                        listener_entry->Accepts(state->destination);
   KernelMemory memory;
   Translator translator(memory, *shard_entry, state->now_ns, state->verdict);
-  if (state->is_datagram && listener_entry->uplink.Contains(frame.GetInterfaceIndex())) {
+  if (state->is_datagram && bpf::IsFrameFromUplink()) {
     state->verdict.outcome = Counter::kDatagramFromUplink;
   } else if (state->is_datagram && shard_entry->routers.IsForgedInbound(
                                        state->source.address, begin + kDatagramOffset, end)) {
@@ -230,11 +233,13 @@ SHARDNAT_BPF_FUNCTION FinishFrame(xdp_md* context) {
 }
 
 SHARDNAT_XDP_PROGRAM shardnat_shard(xdp_md* context) {
-  auto* state = bpf::FindValue<FrameState>(&frame_states, uint32_t{0});
-  if (state == nullptr || TranslateFrame(context) != 0) return XDP_PASS;
-  if (state->verdict.is_probe)
-    state->verdict.outcome = static_cast<Counter>(AnswerProbeFrame(context));
-  return FinishFrame(context);
+  return bpf::HandleUntaggedFrame(context, [context]() -> int {
+    auto* state = bpf::FindValue<FrameState>(&frame_states, uint32_t{0});
+    if (state == nullptr || TranslateFrame(context) != 0) return XDP_PASS;
+    if (state->verdict.is_probe)
+      state->verdict.outcome = static_cast<Counter>(AnswerProbeFrame(context));
+    return FinishFrame(context);
+  });
 }
 
 }  // namespace shardnat::fastpath

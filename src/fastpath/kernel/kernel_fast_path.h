@@ -25,10 +25,6 @@ class KernelFastPath {
   }
 
   const bpf::Object& object() const { return *object_; }
-  // The program's copy of the listener, as one element.
-  absl::StatusOr<std::span<Listener>> MapListener() {
-    return object_->MapArray<Listener>("listener");
-  }
   const TableSet& tables() const { return tables_; }
   // Its events are SegmentEvents.
   bpf::WorkerQueue& GetQueue(uint32_t worker_index) const { return *queues_[worker_index]; }

@@ -5,7 +5,6 @@
 #include <gtest/gtest.h>
 #include <net/if.h>
 
-#include "bpf/attachment.h"
 #include "fastpath/kernel/testing/test_frames.h"
 #include "fastpath/testing/test_worker.h"
 #include "os/testing/network_namespace_fixture.h"
@@ -36,40 +35,6 @@ TEST_F(KernelFastPathTest, DetachesOnlyTheProgramOfAnEarlierShard) {
   EXPECT_TRUE(HasProgram("uplink"));
   EXPECT_EQ(KernelFastPath::DetachFrom("uplink"), absl::OkStatus());
   EXPECT_FALSE(HasProgram("uplink"));
-}
-
-TEST_F(KernelFastPathTest, DropsTunnelDatagramsThatArriveOnTheUplink) {
-  constexpr uint32_t kBondIndex = 99;
-  const Listener listener{.address = kTestShardEndpoint.address,
-                          .first_port = kTestShardEndpoint.port,
-                          .port_count = 1,
-                          .uplink = {{kBondIndex, kTestNextHop.interface_index}}};
-  Random random(1);
-  auto path = KernelFastPath::Load({.session_capacity = 8, .vm_capacity = 8}, listener,
-                                   /*queue_byte_count=*/4096, random);
-  ASSERT_EQ(path.status(), absl::OkStatus());
-  const TestFlow flow(1, packet::Protocol::kUdp);
-  RunProgram(*path, BuildTunnelFrame(flow.EncapsulateInbound(flow.BuildInboundPacket())));
-  EXPECT_EQ(path->tables().ReadCounter(Counter::kDatagramFromUplink), 1);
-}
-
-// A bridge stands for a bond, which not every kernel has. It accepts no program.
-TEST_F(KernelFastPathTest, UplinkIncludesItsCurrentMembers) {
-  RunCommand("ip link add uplink type bridge");
-  RunCommand("ip link add member type veth peer name underlay");
-  Random random(1);
-  const auto path = KernelFastPath::Load({.session_capacity = 8, .vm_capacity = 8}, {},
-                                         /*queue_byte_count=*/4096, random);
-  ASSERT_EQ(path.status(), absl::OkStatus());
-  bpf::InterfaceSet uplink;
-  bpf::Attachment attachment(path->object(), "underlay", "uplink", uplink);
-  for (const bool is_member : {true, false}) {
-    RunCommand(is_member ? "ip link set member master uplink" : "ip link set member nomaster");
-    attachment.Restore();
-    EXPECT_EQ(uplink.Contains(if_nametoindex("member")), is_member);
-    EXPECT_TRUE(uplink.Contains(if_nametoindex("uplink")));
-    EXPECT_FALSE(uplink.Contains(if_nametoindex("underlay")));
-  }
 }
 
 TEST_F(KernelFastPathTest, ReplyIsAcceptedOnlyFromAConfiguredRouter) {
@@ -113,6 +78,8 @@ TEST_F(KernelFastPathTest, EchoReportsAPacketWithoutANextHopAsLeftToTheWorker) {
 
   ASSERT_EQ(bpf_map_delete_elem(path->GetNextHopMapDescriptor(), &bpf::kInternetDestination), 0);
   EXPECT_EQ(send_packet_and_probe(), (tunnel::RoundReport{1, 1}));
+  EXPECT_EQ(path->tables().ReadCounter(Counter::kOutboundTranslated), 1);
+  EXPECT_EQ(path->tables().ReadCounter(Counter::kOutboundSentByWorker), 1);
   EXPECT_EQ(path->GetQueue(0).ReadRecords(
                 10, [](const bpf::RecordHeader& header,
                        Bytes) { EXPECT_EQ(header.type, bpf::RecordType::kUnroutedPacket); }),

@@ -3,7 +3,6 @@
 #include <cstdint>
 
 #include "base/address_types.h"
-#include "bpf/interface_set.h"
 
 namespace shardnat::fastpath {
 
@@ -15,8 +14,6 @@ struct alignas(uint64_t) Listener {
   uint32_t slice_address_count = 0;
   uint16_t first_port = 0;
   uint16_t port_count = 0;
-  // The interface that faces only the internet, and so carries no tunnel. There may be none.
-  bpf::InterfaceSet uplink{};
 
   bool Accepts(Endpoint destination) const {
     return (destination.address == address ||
