@@ -1,0 +1,33 @@
+# A copy starts nothing
+
+## Problem
+
+A replay presents a packet twice, and no survivor knows what became of the original. 0.6.0 let the copy do all that an original does, and then tried to give the two one result:
+four tables of fingerprints, a log record, a snapshot section, fingerprints behind lookups, a tick in each header, and refusals that counted only after a confirmation ([refusal-counts.md](refusal-counts.md)).
+Three known issues remained in which a refused packet was delivered or counted twice. In a fourth, a server with SYN cookies read a request twice.
+
+## Rules
+
+They are in `src/fastpath/copy_rules.h`. A copy opens no session, and is never refused or answered. A SYN's copy is dropped. A datagram's copy needs a session that the replica knew 50 ms before
+the packet existed. A copy of first data loses its payload and FIN. `src/slice` lost about 700 lines.
+
+| Choice | Rejected | Reason |
+|---|---|---|
+| The commit time is stamped in the poll after the commit | The time of the previous poll | A later time only drops a copy. After a pause, an earlier one would pass a refused packet's copy |
+| 64 bits of nanoseconds | A coarse time of 67 ms; 32 bits of milliseconds | The first loses copies for up to 134 ms. The second wraps within the life of a flow |
+| A margin of 50 ms | 20 ms | Ages omit the network's delay, and 2% of clock drift over 900 ms is already 18 ms. Not measured |
+| A datagram that times out is a refusal unless its session is older than itself | Counting every packet that could open a session | The other replica may translate its copy |
+| A referral's target drops a copy | Revoking the referral, as for any other packet without a session | The original would have to be referred again |
+
+## What the first version missed
+
+**The buddy relayed first packets to a dead owner.** Routers leave an owner after 7 ms, but the buddy's link to it times out after 60 ms. The buddy relayed in between, and relied on its own copy,
+which the new rule drops. It now holds a first packet until the owner has run after its arrival, as it already did for copies. That adds up to a heartbeat interval to a relayed first packet of an idle slice.
+
+**A new buddy knows no session for long.** One seed of 800 lost a ping of an old flow: the owner failed 30 ms after its buddy was replaced. The rule is right, because the snapshot does not say
+when a session was committed. The checker now knows when each slice got its newest replica.
+
+## The simulator's excuse
+
+`StrandedPackets` follows each original from hop to hop. A packet is excused only if it is of one of the three kinds, and a link has lost the original, or its copy was replayed while the original's last node
+had failed or was cut off. It first required a copy on the network in both cases, which missed the copies that a relaying replica gives to itself.
