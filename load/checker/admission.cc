@@ -96,7 +96,9 @@ void MeasurePacketLoss(const ObservedRun& run, Verdict& verdict) {
   for (const LostPacket& packet : record.lost_packets) {
     verdict.GetTimelinePoint(packet.time).unadmitted_packet_count +=
         packet.time < record.flows[packet.flow].admit;
-    if (!packet.was_live) continue;
+    const bool is_stranded = run.IsStranded(packet);
+    verdict.metrics[Metric::kStrandedPacketCount] += is_stranded;
+    if (is_stranded || !packet.was_live) continue;
     const auto describe = [&] {
       const FlowRecord& flow = record.flows[packet.flow];
       return fmt::format("{} packet {} at {:.3f} s (on shard-{}): {}",
@@ -127,7 +129,7 @@ void MeasureFirstPackets(const ObservedRun& run, const std::vector<bool>& is_eli
     if (!is_eligible[index++]) continue;
     delays_by_second[flow.start / 1s].push_back(GetFirstPacketDelayMs(flow));
     verdict.GetTimelinePoint(flow.start).lost_first_packet_count += flow.has_lost_first_packet;
-    if (!run.IsSteady(flow.start)) continue;
+    if (!run.IsSteady(flow.start) || run.IsInFlightAtFault(flow, flow.start)) continue;
     steady_delays.push_back(GetFirstPacketDelayMs(flow));
     if (flow.has_lost_first_packet) {
       verdict.CountViolation(Metric::kSteadyFirstPacketLossFraction,
@@ -150,7 +152,8 @@ void MeasureFirstPackets(const ObservedRun& run, const std::vector<bool>& is_eli
 void CheckAdmission(const ObservedRun& run, Verdict& verdict) {
   verdict.InitializeMetrics({Metric::kUnexcusedConnectFailureCount, Metric::kAdmissionRecoveryS,
                              Metric::kSteadyFirstPacketLossFraction,
-                             Metric::kSteadyPacketLossFraction, Metric::kLostPacketCount});
+                             Metric::kSteadyPacketLossFraction, Metric::kLostPacketCount,
+                             Metric::kStrandedPacketCount});
   const std::vector<bool> is_eligible = FindEligibleFlows(run);
   std::vector<FlowCounts> seconds(verdict.timeline.size());
   std::vector<FlowCounts> buckets(GetBucketIndex(run.GetWorkload().phases.GetEnd()) + 1);

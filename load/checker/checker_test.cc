@@ -251,6 +251,26 @@ TEST_F(CheckerTest, IsolatedShardMustNotAdmit) {
   EXPECT_EQ(GetMetric(kRouteChangeCount), 1);
 }
 
+TEST_F(CheckerTest, OnlyAnEarlyPacketOnItsWayToAFailedShardIsStranded) {
+  AddEvent(Action::kCrash, {20s, 20s}, kShard0);
+  AddFlow(10s, 30s);
+  AddFlow(10s, 30s, /*shard=*/1);
+  AddFlow(20s - 50ms, 30s).is_udp = true;
+  AddFlow(10s, 30s).is_udp = true;
+  const auto expect_loss = [&](FlowIndex flow, Micros time, bool is_first_data, bool is_stranded) {
+    record_.lost_packets = {{time, flow, 3, Side::kVm, /*was_live=*/true, is_first_data}};
+    EXPECT_EQ(GetMetric(kStrandedPacketCount), is_stranded) << flow;
+    EXPECT_EQ(GetMetric(kLostPacketCount), !is_stranded) << flow;
+  };
+  expect_loss(0, 20s, /*is_first_data=*/true, /*is_stranded=*/true);
+  expect_loss(0, 20s, /*is_first_data=*/false, /*is_stranded=*/false);
+  expect_loss(0, 20s + 101ms, /*is_first_data=*/true, /*is_stranded=*/false);
+  expect_loss(0, 20s - 101ms, /*is_first_data=*/true, /*is_stranded=*/false);
+  expect_loss(1, 20s, /*is_first_data=*/true, /*is_stranded=*/false);
+  expect_loss(2, 20s, /*is_first_data=*/false, /*is_stranded=*/true);
+  expect_loss(3, 20s, /*is_first_data=*/false, /*is_stranded=*/false);
+}
+
 TEST_F(CheckerTest, RefusalCountersMustMatchTheRefusalsSeen) {
   AddEvent(Action::kPartition, {10s, 20s}, kShard0, kAllShards);
   for (int index = 0; index < 100; ++index) AddRefusedFlow(15s);

@@ -124,6 +124,24 @@ bool ObservedRun::IsLossy(Micros time) const {
                      [time](const Fault& fault) { return fault.lossy_interval.Contains(time); });
 }
 
+bool ObservedRun::IsInFlightAtFault(const FlowRecord& flow, Micros time) const {
+  return std::ranges::any_of(faults_, [&](const Fault& fault) {
+    const EventRecord& event = record_.events[fault.event_index];
+    const Interval interval{fault.interval.begin - kTransitMargin,
+                            event.full_effect.begin + clock_error_ + kTransitMargin};
+    // No server has revealed the shard of a flow that was never admitted.
+    return interval.Contains(time) && CanDropPackets(*fault.event, event) &&
+           (fault.affected_nodes.empty() || !flow.IsAdmitted() || IsAffected(fault, flow));
+  });
+}
+
+bool ObservedRun::IsStranded(const LostPacket& packet) const {
+  const FlowRecord& flow = record_.flows[packet.flow];
+  const bool is_of_new_session = packet.time - (flow.is_udp ? kTransitMargin : 0s) < flow.admit;
+  return packet.sender == Side::kVm && (packet.is_first_data || is_of_new_session) &&
+         IsInFlightAtFault(flow, packet.time);
+}
+
 std::string ObservedRun::DescribeFlow(const FlowRecord& flow) const {
   std::string text =
       fmt::format("{} flow of tenant {}, VM {} port {} on host {} to {}, started at {:.3f} s",

@@ -52,6 +52,12 @@ class ObservedRun {
   bool IsSteady(Micros time) const;
   // Whether an injected fault may have dropped a packet that was sent at `time`.
   bool IsLossy(Micros time) const;
+  // Whether a packet of `flow` that was sent at `time` may have been on its way to a node or link
+  // when that failed, or waiting there.
+  bool IsInFlightAtFault(const FlowRecord& flow, Micros time) const;
+  // Whether that explains the loss of `packet`, because a gateway must not replay it: it is a VM's
+  // first packet, its first data, or one of a flow's earliest datagrams.
+  bool IsStranded(const LostPacket& packet) const;
   std::string DescribeFlow(const FlowRecord& flow) const;
 
  private:

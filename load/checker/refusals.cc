@@ -91,7 +91,8 @@ void CheckRefusalCounters(const ObservedRun& run, Interval interval, Verdict& ve
     if (send_interval.Contains(packet.time)) ++packet_count;
     if (!interval.Contains(packet.time)) continue;
     flows.insert(packet.flow);
-    if (MayBeUncounted(run, packet.time)) excused_flows.insert(packet.flow);
+    if (MayBeUncounted(run, packet.time) || run.IsStranded(packet))
+      excused_flows.insert(packet.flow);
   }
   const double minimum =
       kMinCountedFraction * static_cast<double>(flows.size() - excused_flows.size()) -

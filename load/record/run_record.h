@@ -68,6 +68,7 @@ struct LostPacket {
   uint32_t ordinal = 0;  // Counts the transmissions of `sender` in the flow, from 1.
   Side sender = Side::kVm;
   bool was_live = false;
+  bool is_first_data = false;  // See Message::IsFirstData().
 };
 
 // A packet that reached its server with another public endpoint than the flow's first one, or long

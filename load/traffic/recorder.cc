@@ -299,7 +299,7 @@ void Recorder::RecordLoss(const Transmission& transmission) {
   ++progress_.lost_packet_count;
   AppendRow(&RunRecord::lost_packets,
             LostPacket{transmission.time, transmission.flow.index, transmission.ordinal,
-                       message.sender, transmission.was_live});
+                       message.sender, transmission.was_live, message.IsFirstData()});
 }
 
 }  // namespace shardnat::load

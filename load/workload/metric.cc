@@ -42,6 +42,7 @@ std::string_view GetName(Metric metric) {
       "steady_first_packet_p99_ms",
       "steady_first_packet_p999_ms",
       "lost_packet_count",
+      "stranded_packet_count",
       "duplicate_packet_count",
       "route_change_count",
       "owner_change_count",

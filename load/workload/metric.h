@@ -42,6 +42,7 @@ enum class Metric : uint8_t {
   kSteadyFirstPacketP99Ms,
   kSteadyFirstPacketP999Ms,
   kLostPacketCount,
+  kStrandedPacketCount,
   kDuplicatePacketCount,
   kRouteChangeCount,
   kOwnerChangeCount,

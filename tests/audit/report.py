@@ -2,7 +2,7 @@
 
 import collections
 
-from audit.checks.delivery import list_longest_stalls
+from audit.checks.delivery import count_stranded_datagrams, list_longest_stalls
 from audit.checks.ports import list_reuses
 from audit.checks.registry import CHECKS
 from audit.checks.validity import count_audited_flows
@@ -36,6 +36,7 @@ def _measure_coverage(history: History) -> dict[str, object]:
         "flows": len(history.flows),
         "flows that lost their first packet, by tenant": dict(collections.Counter(
             flow.opening.tenant for flow in history.flows.values() if flow.has_lost_first_packet)),
+        "early datagrams lost with their shard": count_stranded_datagrams(history),
         "flows in the final audit": count_audited_flows(history),
         "flows on a reused port": len({reuse.flow for reuse in list_reuses(history)}),
         "most referrals at once": max(

@@ -5,12 +5,14 @@ import math
 from typing import Iterator, NamedTuple
 
 from audit.checks.violation import Violation
-from audit.flow_kinds import SIDES
+from audit.flow_kinds import CLIENT, SIDES
 from audit.flows import Flow, Transmission
 from audit.history import RECOVERY_LIMIT_S, History, Interval, is_in_any_interval
-from audit.records import Effect
+from audit.records import Action, Effect
 
 _SILENCE_S = 2.0
+_NEW_SESSION_S = 0.1  # A shard drops the copy of a datagram that is sent this soon.
+_INJECTION_S = 0.5  # Between the record of a fault and its effect.
 _TIMEOUT_AFTER_SYN_RETRY_S = 3.0
 
 
@@ -45,6 +47,18 @@ def check_stalls(history: History) -> Iterator[Violation]:
 
 
 def check_packet_loss(history: History) -> Iterator[Violation]:
+    for flow, side, sent in _list_lost_datagrams(history):
+        if not _is_stranded(history, flow, side, sent):
+            yield Violation(sent.send_time,
+                            f"a datagram of the {side} was lost outside a fault", flow)
+
+
+def count_stranded_datagrams(history: History) -> int:
+    return sum(_is_stranded(history, *loss) for loss in _list_lost_datagrams(history))
+
+
+def _list_lost_datagrams(history: History) -> Iterator[tuple[Flow, str, Transmission]]:
+    """Omits those that a fault of a link, a router or several nodes may have dropped."""
     for flow in history.flows.values():
         if flow.kind.protocol != "udp":
             continue
@@ -53,8 +67,17 @@ def check_packet_loss(history: History) -> Iterator[Violation]:
             for sent in flow.transmissions[side]:
                 if (not sent.is_delivered and flow.is_live(sent.send_time)
                         and not is_in_any_interval(sent.send_time, windows)):
-                    yield Violation(sent.send_time,
-                                    f"a datagram of the {side} was lost outside a fault", flow)
+                    yield flow, side, sent
+
+
+def _is_stranded(history: History, flow: Flow, side: str, sent: Transmission) -> bool:
+    """Whether `sent` is one of a session's earliest datagrams, and met the failure of its owner."""
+    time = sent.send_time
+    return (side == CLIENT
+            and any(0 <= time - binding.start_time < _NEW_SESSION_S for binding in flow.bindings)
+            and any(action.effect == Effect.REFUSAL and abs(time - action.time) < _INJECTION_S
+                    for action in history.list_records(Action))
+            and history.has_changed_owner(flow, time, time + _INJECTION_S))
 
 
 def _list_waits(flow: Flow, side: str) -> Iterator[Interval]:

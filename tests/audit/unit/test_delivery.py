@@ -77,3 +77,14 @@ def test_replies_may_be_lost_only_if_the_refusal_precedes_the_admission(run, err
     run.add_event(flow, CLIENT, error_time, "EHOSTUNREACH")
     run.add_message(flow, SERVER, 12, delay_s=None)
     assert ("packet_loss" in run.list_failed_checks()) == expected
+
+
+@pytest.mark.parametrize("side, start_time, epoch, expected", [
+    (CLIENT, 9.95, 2, []), (CLIENT, 9.8, 2, ["packet_loss"]), (SERVER, 9.95, 2, ["packet_loss"]),
+    (CLIENT, 9.95, 1, ["packet_loss"])])
+def test_crash_of_the_owner_loses_only_the_earliest_datagrams(run, side, start_time, epoch,
+                                                              expected):
+    run.add_action(10, 10.1, "crash", Effect.REFUSAL)
+    run.add_status(11, epoch=epoch)
+    run.add_message(run.add_flow(start_time), side, 10, None)
+    assert ("packet_loss" in run.list_failed_checks()) == bool(expected)
