@@ -32,7 +32,11 @@ class SessionWriter {
   }
   // Only for a UDP or ping session. It starts as kUnknownCommitTime.
   void SetCommitTime(SessionIndex index, uint64_t time_ns) {
-    tunnel::StoreShared(sessions_[index].commit_time_ns, time_ns);
+    tunnel::StoreShared(sessions_[index].datagram_rules.commit_time_ns, time_ns);
+  }
+  // Likewise. The fast path translates no SYN.
+  void SetConnectionNumber(SessionIndex index, tunnel::ConnectionNumber number) {
+    tunnel::StoreShared(sessions_[index].datagram_rules.number_fingerprint, GetFingerprint(number));
   }
   // Leaves to the worker every present and future session whose remote address `is_blocked`. Visits
   // all sessions. Call it again whenever a result of `is_blocked` has changed.

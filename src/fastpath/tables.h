@@ -77,12 +77,24 @@ struct SequenceNumbers {
   bool operator==(const SequenceNumbers&) const = default;
 };
 
+// One word that can be read atomically. Two numbers of one move counter, or with one counter, never
+// have the same fingerprint.
+constexpr uint64_t GetFingerprint(tunnel::ConnectionNumber number) {
+  return number.GetCounter() ^ uint64_t { number.move_counter } << 32;
+}
+
+// Which outbound packets of a UDP or ping session the fast path may translate.
+struct DatagramRules {
+  uint64_t commit_time_ns;      // See CanTranslateDatagramCopy().
+  uint64_t number_fingerprint;  // Of the committed number. The worker gets packets with any other.
+};
+
 struct alignas(kCacheLineSize) Session {
   Versioned<Binding> binding;
   CoarseTime last_packet_time;  // On CLOCK_BOOTTIME.
   union {
     std::array<uint64_t, 2> sequence_numbers;  // TCP: a SequenceNumbers for each Direction.
-    uint64_t commit_time_ns;                   // Otherwise. See CanTranslateDatagramCopy().
+    DatagramRules datagram_rules;              // Otherwise.
   };
   SessionMode mode;
   // The fast path increments the first for each FIN or RST, and reports every segment until the

@@ -103,7 +103,8 @@ class Translator {
       return PassTableMiss({TrafficClass::kTenantPacket, ToNumber(tenant)});
     }
     if (!RecordSendTime(header.stamp.send_time)) return Counter::kStaleDatagram;
-    if (!TryTranslate<Direction::kOutbound>(ip_header, end)) return PassToWorker(tenant);
+    if (HasOtherNumber(header) || !TryTranslate<Direction::kOutbound>(ip_header, end))
+      return PassToWorker(tenant);
     if ((Load16(ip_header + packet::ipv4::kFragmentFieldOffset) & packet::ipv4::kDontFragment) ==
         0) {
       packet::ReplaceIpId(ip_header,
@@ -165,8 +166,16 @@ class Translator {
     }
     const uint64_t age_ns = std::min(uint64_t{verdict_.hop.age_us} * 1000, now_ns_);
     return match_.session != nullptr &&
-           !CanTranslateDatagramCopy(now_ns_ - age_ns,
-                                     tunnel::LoadShared(match_.session->commit_time_ns));
+           !CanTranslateDatagramCopy(
+               now_ns_ - age_ns, tunnel::LoadShared(match_.session->datagram_rules.commit_time_ns));
+  }
+
+  // The owner commits a higher number first, or a late notice could end the packet's connection.
+  bool HasOtherNumber(const tunnel::AttachedHeader& header) const {
+    const tunnel::ConnectionNumber number = header.GetConnectionNumber();
+    return number.IsSet() && match_.session != nullptr &&
+           GetFingerprint(number) !=
+               tunnel::LoadShared(match_.session->datagram_rules.number_fingerprint);
   }
 
   bool HasProtocolAndTable(const Binding& binding) const {

@@ -318,6 +318,28 @@ TEST_F(TranslatorTest, OnlyAnExpectedSynAckIsTranslated) {
   EXPECT_TRUE(packet::HasValidChecksums(GetPacket<tunnel::HopHeader>()));
 }
 
+TEST_F(TranslatorTest, WorkerGetsADatagramWhoseNumberIsNotTheSessions) {
+  using tunnel::ConnectionNumber;
+  const TestFlow flow(2, Protocol::kUdp);
+  const SessionIndex index = *worker_.AddSession(flow);
+  const uint32_t move_counter = flow.attachment.move_counter;
+  worker_.sessions.SetConnectionNumber(index, ConnectionNumber::Make(move_counter - 1, 5));
+  const auto send_query = [&](ConnectionNumber number) {
+    tunnel::AttachedHeader header{.hop = {.slice = flow.binding.slice},
+                                  .attachment = flow.attachment};
+    header.SetMarks({.connection_number = number});
+    Buffer datagram;
+    tunnel::AppendAttachedDatagram(tunnel::Type::kOutbound, header, flow.GetLocation().key,
+                                   flow.BuildOutboundPacket(), datagram);
+    return Process(datagram).outcome;
+  };
+  EXPECT_EQ(send_query(ConnectionNumber::Make(move_counter, 5)), Counter::kPassedToWorker);
+  worker_.sessions.SetConnectionNumber(index, ConnectionNumber::Make(move_counter, 5));
+  EXPECT_EQ(send_query(ConnectionNumber::Make(move_counter, 5)), Counter::kOutboundTranslated);
+  EXPECT_EQ(send_query(ConnectionNumber::Make(move_counter, 6)), Counter::kPassedToWorker);
+  EXPECT_EQ(send_query({}), Counter::kOutboundTranslated);
+}
+
 TEST_F(TranslatorTest, LastPacketTimeIsNeverEarly) {
   EXPECT_EQ(worker_.sessions.GetLastPacketTime(index_, now_), std::nullopt);
   SendInbound(flow_);

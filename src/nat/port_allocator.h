@@ -42,7 +42,10 @@ struct TenantUsage {
   uint32_t bound_count = 0;
   uint32_t quarantined_count = 0;
   uint32_t restricted_count = 0;
+  uint32_t ended_count = 0;  // The part of `bound_count` with Session::has_ended.
 
+  // The sessions that count against the tenant's cap.
+  uint32_t GetSessionCount() const { return bound_count - ended_count; }
   // Whether the tenant may take one of a slice's `free_count` ports.
   bool IsWithinShare(uint64_t alpha, uint32_t free_count) const {
     return uint64_t{bound_count} + quarantined_count < alpha * free_count;
@@ -83,6 +86,9 @@ class PortAllocator {
   // `port` must not be bound. Any quarantine is overridden, because the owner's clock decides.
   void BindPort(PortIndex port, TenantId tenant);
   void ReleasePort(Tick now, PortIndex port, const packet::FlowKey& flow, VmId vm);
+  void AdjustEndedCount(TenantId tenant, int change) {
+    tenant_usage_.at(tenant).ended_count += change;
+  }
   // Quarantines a port whose session this replica never held. The port must not be bound.
   void AddNewestRelease(const PortRelease& release);
   // Adds a release from a snapshot, which precedes all that this replica knows.

@@ -117,7 +117,7 @@ absl::Status RecordApplier::ApplyEntry(Time now, const SessionRecord& record) {
     AwaitAppliedCommit(session);
   }
   table_.lifetimes().ApplyHistory(now, session, record);
-  table_.lifetimes().ApplyProgress(now, session, record.progress);
+  table_.ApplyProgress(now, session, record.progress);
   table_.MirrorSession(session);
   if (existing == nullptr) table_.ReportFlowEvent(now, FlowEvent::Kind::kActive, session);
   return absl::OkStatus();
@@ -125,7 +125,7 @@ absl::Status RecordApplier::ApplyEntry(Time now, const SessionRecord& record) {
 
 absl::Status RecordApplier::ApplyEntry(Time now, const UpdateRecord& record) {
   if (Session* session = table_.FindByPublicEndpoint(record.public_endpoint)) {
-    table_.lifetimes().ApplyProgress(now, *session, record.progress);
+    table_.ApplyProgress(now, *session, record.progress);
     table_.timers().reachability().ApplyQueryCount(table_.clock().ToTick(now), *session,
                                                    record.progress.query_count);
     table_.MirrorSession(*session);

@@ -21,9 +21,13 @@ namespace shardnat::nat {
 
 // The type bytes from this value up are free for other records in the same log.
 inline constexpr uint8_t kRecordTypeLimit = 64;
-inline constexpr size_t kMaxEncodedRecordSize = 74;
+inline constexpr size_t kMaxEncodedRecordSize = 88;
 
 // Each record's VisitFields() lists its fields in wire order, for both encoding and decoding.
+
+constexpr void VisitNumber(tunnel::ConnectionNumber& number, auto visit) {
+  visit(number.move_counter, number.counter_high, number.counter_low);
+}
 
 struct Binding {
   Endpoint public_endpoint;
@@ -44,9 +48,14 @@ struct FlowProgress {
   TcpTracker tcp_tracker;
   uint8_t query_count = 0;  // See ReachabilityChecks.
   uint8_t is_expiring = 0;
+  uint8_t has_ended = 0;
+  uint8_t is_number_uncommitted = 0;
+  tunnel::ConnectionNumber connection_number;
 
   constexpr void VisitFields(auto visit) {
-    visit(flow_state, last_packet_age, takeover_age, query_count, is_expiring);
+    visit(flow_state, last_packet_age, takeover_age, query_count, is_expiring, has_ended,
+          is_number_uncommitted);
+    VisitNumber(connection_number, visit);
     tcp_tracker.VisitFields(visit);
   }
 };
@@ -54,10 +63,12 @@ struct FlowProgress {
 struct CreateRecord {
   Binding binding;
   uint32_t syn_sequence = 0;  // Only for TCP.
+  tunnel::ConnectionNumber connection_number;
 
   constexpr void VisitFields(auto visit) {
     binding.VisitFields(visit);
     visit(syn_sequence);
+    VisitNumber(connection_number, visit);
   }
 };
 

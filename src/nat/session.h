@@ -11,6 +11,7 @@
 #include "nat/tick.h"
 #include "packet/flow_key.h"
 #include "packet/packet_view.h"
+#include "tunnel/packet_marks.h"
 
 namespace shardnat::nat {
 
@@ -52,7 +53,19 @@ struct alignas(kCacheLineSize) Session {
   uint16_t inside_port = 0;
   uint16_t remote_port = 0;
   uint16_t public_port = 0;
+  // The flow has ended and has left its tenant's cap, but a deposed replica may still translate it.
+  // So the session keeps its port, and the flow's next admission revives it.
+  bool has_ended = false;
+  // A takeover may still lose `connection_number`, so a packet that can open a session must wait.
+  bool is_number_uncommitted = false;
+  // The highest of the flow's packets. See tunnel::CloseNotice.
+  tunnel::ConnectionNumber connection_number;
 
+  bool CanTranslate() const { return status == SessionStatus::kLive && !has_ended; }
+  // For a packet that can open a session. Otherwise a late notice could end its connection.
+  bool HasCommittedNumber(tunnel::ConnectionNumber number) const {
+    return !is_number_uncommitted && number <= connection_number;
+  }
   Endpoint GetInsideEndpoint() const { return {inside_address, inside_port}; }
   Endpoint GetRemoteEndpoint() const { return {remote_address, remote_port}; }
   Endpoint GetPublicEndpoint() const { return {public_address, public_port}; }
@@ -84,9 +97,9 @@ struct alignas(kCacheLineSize) Session {
            packet.kind != packet::PacketKind::kIcmpError;
   }
 };
-static_assert(sizeof(Session) == kCacheLineSize);
+static_assert(sizeof(Session) == 2 * kCacheLineSize);
 
-// "pending", "deleting" or "unconfirmed"; for a live TCP session "opening", "established",
+// "pending", "deleting", "unconfirmed" or "ended"; for a live TCP session "opening", "established",
 // "half_closed" or "closed"; for any other live session "active".
 std::string_view GetStateName(const Session& session);
 

@@ -86,6 +86,11 @@ Time SessionExpiry::SendProbes(Time now, VmProber& prober) {
   return std::min(keepalive_time, timers_.reachability().SendQueries(now, tick, send_query));
 }
 
+void SessionExpiry::AddToBacklog(uint64_t log_index) {
+  last_announcement_position_ = ToPosition(log_index);
+  ++uncommitted_announcement_count_;
+}
+
 bool SessionExpiry::IsLogBacklogged() {
   if (ToPosition(logger_.GetCommitIndex()) >= last_announcement_position_) {
     uncommitted_announcement_count_ = 0;
@@ -104,7 +109,11 @@ void SessionExpiry::HandleTimer(Time now, Tick tick, Session& session, VmProber&
   const SessionId id = table_.GetId(session);
   tracker_.AdoptIfOutdated(now, session);
   if (session.status != SessionStatus::kLive) return timers_.SetTimer(id, tick + 1);
-  if (IsVmDetached(now, session)) return DeleteAfterLeases(tick, session, prober);
+  if (session.has_ended || IsVmDetached(now, session)) {
+    const uint64_t log_index = logger_.EndSession(now, session);
+    if (session.status == SessionStatus::kLive && log_index != 0) AddToBacklog(log_index);
+    return;
+  }
   if (const std::optional<MirroredActivity> activity = table_.mirror().ReadActivity(now, id)) {
     tracker_.TrackActivity(now, session, *activity);
   }
@@ -135,9 +144,8 @@ void SessionExpiry::HandleTimer(Time now, Tick tick, Session& session, VmProber&
 void SessionExpiry::AnnounceExpiry(Time now, Session& session, VmProber& prober) {
   session.is_expiring = true;
   table_.MirrorSession(session);
-  last_announcement_position_ = ToPosition(logger_.LogUpdate(now, session));
+  AddToBacklog(logger_.LogUpdate(now, session));
   announcement_positions_[table_.GetId(session)] = last_announcement_position_;
-  ++uncommitted_announcement_count_;
   // The query also makes the host's limiter forget a UDP or ping flow.
   if (session.protocol != packet::Protocol::kTcp || lifetimes_.CanOutageDelayExpiry(session)) {
     prober.SendReachabilityQuery(session,

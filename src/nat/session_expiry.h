@@ -50,6 +50,7 @@ class SessionExpiry {
  private:
   // Orders the announcements of all ownerships.
   uint64_t ToPosition(uint64_t log_index) const { return first_position_ + log_index; }
+  void AddToBacklog(uint64_t log_index);  // Of an Update.
   bool IsLogBacklogged();
   bool IsVmDetached(Time now, const Session& session) const;
   void HandleTimer(Time now, Tick tick, Session& session, VmProber& prober);

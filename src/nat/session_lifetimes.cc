@@ -125,13 +125,23 @@ Tick SessionLifetimes::GetDeposedLeaseEndTick(const Session& session) const {
                   is_held_by_replaced_buddy ? stale_lease_end_tick_ : 0);
 }
 
+Tick SessionLifetimes::GetPortReleaseTick(const Session& session) const {
+  const Tick lease_end_tick = GetDeposedLeaseEndTick(session);
+  if (!session.has_ended) return lease_end_tick;
+  // Leases are granted in the log's order, so a replica with a later one knows of the end.
+  return std::min(lease_end_tick, GetLastPacketTick(session) + 1 + lease_tick_count_);
+}
+
 FlowProgress SessionLifetimes::DescribeProgress(Time now, const Session& session) const {
   const Tick tick = clock_.ToTick(now);
   return {.flow_state = GetEffectiveState(session),
           .last_packet_age = GetMinimumAge(tick, GetLastPacketTick(session)),
           .takeover_age = GetMinimumAge(tick, GetTakeoverTick(session)),
           .tcp_tracker = session.protocol == Protocol::kTcp ? session.tcp_tracker : TcpTracker(),
-          .is_expiring = session.is_expiring};
+          .is_expiring = session.is_expiring,
+          .has_ended = session.has_ended,
+          .is_number_uncommitted = session.is_number_uncommitted,
+          .connection_number = session.connection_number};
 }
 
 SessionRecord SessionLifetimes::DescribeSession(Time now, const Session& session) const {

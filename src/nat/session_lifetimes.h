@@ -96,6 +96,8 @@ class SessionLifetimes {
   // Until then a deposed owner or a replaced buddy may translate with `session`, so its flow must
   // keep its endpoint.
   Tick GetDeposedLeaseEndTick(const Session& session) const;
+  // The same, but later takeovers do not postpone it for a session that has ended.
+  Tick GetPortReleaseTick(const Session& session) const;
 
   // Conversions between this replica's ticks and the ages in records.
   FlowProgress DescribeProgress(Time now, const Session& session) const;

@@ -38,6 +38,7 @@ void SessionLogger::StartOwning(Time now) {
 
 void SessionLogger::StopOwning() {
   SHARDNAT_CHECK(table_.IsOwned());
+  uncommitted_numbers_.clear();
   // A session that a packet has confirmed still has its repeated Create in the queue.
   std::erase_if(uncommitted_creates_, [&](const UncommittedChange& change) {
     const SessionStatus status = table_.GetSession(change.id)->status;
@@ -54,7 +55,8 @@ void SessionLogger::StopOwning() {
 
 SessionLogger::CreateResult SessionLogger::Create(Time now, const packet::FlowKey& flow, VmId vm,
                                                   uint32_t syn_sequence, SliceId referrer,
-                                                  absl::FunctionRef<bool(Endpoint)> is_withheld) {
+                                                  absl::FunctionRef<bool(Endpoint)> is_withheld,
+                                                  tunnel::ConnectionNumber connection_number) {
   SHARDNAT_CHECK(table_.IsOwned() && table_.FindByFlow(flow) == nullptr);
   for (int count = 0; count < kMaxPortDrawCount; ++count) {
     const PortAllocator::Choice choice = table_.ports().ChoosePort(
@@ -63,7 +65,8 @@ SessionLogger::CreateResult SessionLogger::Create(Time now, const packet::FlowKe
     if (choice.refusal != PortRefusal::kNone) return {.refusal = choice.refusal};
     const Endpoint public_endpoint = table_.GetPortSpace().ToEndpoint(choice.port);
     if (is_withheld(public_endpoint)) continue;
-    const CreateRecord record{{public_endpoint, flow, vm, referrer}, syn_sequence};
+    const CreateRecord record{
+        {public_endpoint, flow, vm, referrer}, syn_sequence, connection_number};
     Session& session = table_.AddSession(now, record, SessionStatus::kPending);
     // On the previous connection's port, stale copies of its handshake can establish the session.
     if (choice.is_own_port && flow.protocol == packet::Protocol::kTcp) {
@@ -93,6 +96,51 @@ void SessionLogger::Delete(Session& session) {
   uncommitted_deletes_.push_back({LogRecord(record), table_.GetId(session)});
 }
 
+uint64_t SessionLogger::EndSession(Time now, Session& session) {
+  SHARDNAT_CHECK(table_.IsOwned() && session.status == SessionStatus::kLive);
+  if (table_.lifetimes().GetPortReleaseTick(session) <= table_.clock().ToTick(now)) {
+    Delete(session);
+    return uncommitted_deletes_.back().log_index;
+  }
+  const bool had_ended = session.has_ended;
+  MarkEnded(now, session);
+  return had_ended ? 0 : LogUpdate(now, session);
+}
+
+void SessionLogger::MarkEnded(Time now, Session& session) {
+  if (!session.has_ended) {
+    session.last_packet_tick = std::max(session.last_packet_tick, table_.clock().ToTick(now));
+    table_.SetEnded(session, true);
+    table_.MirrorSession(session);
+    delegate_.HandleSessionEnded(session.tenant);
+  }
+  table_.timers().UpdateTimer(session);
+}
+
+void SessionLogger::ReviveSession(Time now, Session& session,
+                                  tunnel::ConnectionNumber connection_number) {
+  SHARDNAT_CHECK(session.has_ended);
+  const Tick tick = table_.clock().ToTick(now);
+  table_.SetEnded(session, false);
+  session.last_packet_tick = std::max(tick, table_.lifetimes().GetLastPacketTick(session));
+  session.is_expiring = false;
+  session.flow_state = 0;
+  if (session.protocol == packet::Protocol::kTcp) session.tcp_tracker = TcpTracker();
+  table_.timers().reachability().RecordContact(tick, session);
+  table_.timers().UpdateTimer(session);
+  RaiseConnectionNumber(now, session, connection_number);
+}
+
+void SessionLogger::RaiseConnectionNumber(Time now, Session& session,
+                                          tunnel::ConnectionNumber connection_number) {
+  SHARDNAT_CHECK(table_.IsOwned() && session.CanTranslate());
+  session.connection_number = std::max(session.connection_number, connection_number);
+  session.is_number_uncommitted = true;
+  table_.MirrorSession(session);
+  uncommitted_numbers_.push_back(
+      {LogUpdate(now, session), table_.GetId(session), session.connection_number});
+}
+
 void SessionLogger::RevokeUncommittedDeletes(Time now) {
   // The commit of a record that precedes the Delete must not make the session live.
   std::erase_if(uncommitted_creates_, [&](const UncommittedChange& change) {
@@ -101,7 +149,7 @@ void SessionLogger::RevokeUncommittedDeletes(Time now) {
   for (const UncommittedChange& change : std::exchange(uncommitted_deletes_, {})) {
     Session& session = *table_.GetSession(change.id);
     session.status = SessionStatus::kRestoring;
-    table_.timers().UpdateTimer(session);
+    MarkEnded(now, session);
     uncommitted_creates_.push_back(
         {LogRecord(table_.lifetimes().DescribeSession(now, session)), change.id});
   }
@@ -143,12 +191,25 @@ void SessionLogger::HandleCommit(Time now, uint64_t commit_index) {
   SHARDNAT_CHECK(table_.IsOwned());
   commit_index_ = commit_index;
   checkpoints_.HandleCommit(commit_index);
+  CommitNumbers(now, commit_index);
   while (!uncommitted_creates_.empty() && uncommitted_creates_.front().log_index <= commit_index) {
     Session& session = *table_.GetSession(uncommitted_creates_.front().id);
     uncommitted_creates_.pop_front();
     CommitCreate(now, session);
   }
   CommitDeletes(now, commit_index);
+}
+
+void SessionLogger::CommitNumbers(Time now, uint64_t commit_index) {
+  while (!uncommitted_numbers_.empty() && uncommitted_numbers_.front().log_index <= commit_index) {
+    const UncommittedNumber change = uncommitted_numbers_.front();
+    uncommitted_numbers_.pop_front();
+    Session& session = *table_.GetSession(change.id);  // Its Delete would follow in the log.
+    if (session.connection_number != change.connection_number) continue;
+    session.is_number_uncommitted = false;
+    table_.MirrorSession(session);
+    if (session.status != SessionStatus::kDeleting) LogUpdate(now, session);
+  }
 }
 
 void SessionLogger::CommitCreate(Time now, Session& session) {

@@ -34,12 +34,23 @@ class SessionLogger {
   CreateResult Create(
       Time now, const packet::FlowKey& flow, VmId vm, uint32_t syn_sequence = 0,
       SliceId referrer = kNoReferrer,
-      absl::FunctionRef<bool(Endpoint)> is_withheld = [](Endpoint) { return false; });
+      absl::FunctionRef<bool(Endpoint)> is_withheld = [](Endpoint) { return false; },
+      tunnel::ConnectionNumber connection_number = {});
   // Whether Create() would refuse `flow`.
   PortRefusal CheckCreate(const packet::FlowKey& flow, VmId vm) const;
   // Logs the Delete of the live `session`. The commit removes it and quarantines its port.
   void Delete(Session& session);
-  // Logs each session again whose Delete is not committed. The commit makes it live.
+  // Deletes the live `session`, or sets Session::has_ended while its port must stay bound. Returns
+  // the index of the record, or 0 if it has logged none.
+  uint64_t EndSession(Time now, Session& session);
+  // Gives the live, ended `session` to the next connection of its flow.
+  void ReviveSession(Time now, Session& session, tunnel::ConnectionNumber connection_number);
+  // Raises the number of the live `session` to at least `connection_number`, and sets
+  // Session::is_number_uncommitted until the commit of the record that it logs.
+  void RaiseConnectionNumber(Time now, Session& session,
+                             tunnel::ConnectionNumber connection_number);
+  // Logs each session again whose Delete is not committed, as an ended one. The commit makes it
+  // live.
   void RevokeUncommittedDeletes(Time now);
   // Logs the current state of `session` and returns the log index.
   uint64_t LogUpdate(Time now, const Session& session);
@@ -59,11 +70,19 @@ class SessionLogger {
   const std::deque<UncommittedChange>& uncommitted_deletes() const { return uncommitted_deletes_; }
 
  private:
+  struct UncommittedNumber {
+    uint64_t log_index;
+    SessionId id;
+    tunnel::ConnectionNumber connection_number;
+  };
+
   uint64_t LogRecord(const auto& record) {
     std::array<uint8_t, kMaxEncodedRecordSize> buffer;
     return delegate_.AppendRecord({buffer.data(), EncodeRecord(record, buffer)});
   }
   UpdateRecord DescribeUpdate(Time now, const Session& session) const;
+  void MarkEnded(Time now, Session& session);
+  void CommitNumbers(Time now, uint64_t commit_index);
   void CommitCreate(Time now, Session& session);
   void CommitDeletes(Time now, uint64_t commit_index);
 
@@ -74,6 +93,7 @@ class SessionLogger {
   // After StopOwning(), these list the unconfirmed sessions.
   std::deque<UncommittedChange> uncommitted_creates_;
   std::deque<UncommittedChange> uncommitted_deletes_;
+  std::deque<UncommittedNumber> uncommitted_numbers_;
   uint64_t commit_index_ = 0;
 };
 

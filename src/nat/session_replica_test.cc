@@ -326,7 +326,7 @@ TEST_F(SessionReplicaTest, ReplicaRefusesInvalidRecords) {
   };
   EXPECT_THAT(get_error(CreateRecord{{endpoint, MakeExampleFlow(9)}}), HasSubstr("conflicts"));
   EXPECT_THAT(get_error(CreateRecord{}), HasSubstr("not a public endpoint"));
-  EXPECT_THAT(get_error(CreateRecord{}, 1), HasSubstr("has 37 bytes, expected 38"));
+  EXPECT_THAT(get_error(CreateRecord{}, 1), HasSubstr("has 49 bytes, expected 50"));
   EXPECT_THAT(get_error(CreateRecord{{endpoint, flow, VmId{1}}}), HasSubstr("repeats"));
   EXPECT_THAT(get_error(DeleteRecord{endpoint}), HasSubstr("does not match"));
   EXPECT_THAT(get_error(SnapshotStartRecord{1, 2}), HasSubstr("port range 1-2"));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <utility>
 
 namespace shardnat::nat {
 
@@ -33,7 +34,8 @@ Session& SessionTable::AddSession(Time now, const CreateRecord& record, SessionS
                                            .status = status,
                                            .inside_port = flow.inside.port,
                                            .remote_port = flow.remote.port,
-                                           .public_port = public_endpoint.port});
+                                           .public_port = public_endpoint.port,
+                                           .connection_number = record.connection_number});
   if (flow.protocol != packet::Protocol::kTcp) std::construct_at(&session.dns_tracker);
   vm_index_.InsertSession(session);
   lifetimes_.RecordCreation(now, session);
@@ -42,10 +44,23 @@ Session& SessionTable::AddSession(Time now, const CreateRecord& record, SessionS
   return session;
 }
 
+void SessionTable::SetEnded(Session& session, bool has_ended) {
+  if (std::exchange(session.has_ended, has_ended) == has_ended) return;
+  ports_.AdjustEndedCount(session.tenant, has_ended ? 1 : -1);
+}
+
+void SessionTable::ApplyProgress(Time now, Session& session, const FlowProgress& progress) {
+  lifetimes_.ApplyProgress(now, session, progress);
+  SetEnded(session, progress.has_ended != 0);
+  session.is_number_uncommitted = progress.is_number_uncommitted != 0;
+  session.connection_number = progress.connection_number;
+}
+
 void SessionTable::RemoveSession(Time now, Session& session) {
   ReportFlowEvent(now, FlowEvent::Kind::kDeleted, session);
   const SessionId id = GetId(session);
   const Session removed = session;
+  SetEnded(session, false);
   ports_.ReleasePort(clock_.ToTick(now), GetPortSpace().ToIndex(session.GetPublicEndpoint()),
                      session.GetFlow(), session.vm);
   mirror_.RemoveSession(id);

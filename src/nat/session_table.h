@@ -31,6 +31,8 @@ class SessionDelegate {
   virtual void HandleFirstSession(VmId /*vm*/) {}
   // A commit has made `session` live. May modify the table.
   virtual void HandleSessionConfirmed(Time now, Session& session) = 0;
+  // A session of `tenant` has got Session::has_ended. Called only as owner.
+  virtual void HandleSessionEnded(TenantId /*tenant*/) {}
   // Called in every role, with a copy of a session that is gone and the id that it had. May modify
   // the table as owner.
   virtual void HandleSessionRemoved(Time now, SessionId id, const Session& session) = 0;
@@ -55,6 +57,9 @@ class SessionTable : public SessionStore {
   void MirrorSession(const Session& session) {
     mirror_.UpdateSession(GetId(session), session, timers_.reachability().HasMissedQuery(session));
   }
+  // Call MirrorSession() after each of these two.
+  void SetEnded(Session& session, bool has_ended);
+  void ApplyProgress(Time now, Session& session, const FlowProgress& progress);
   // Quarantines the session's port and reports its end to the flow log.
   void RemoveSession(Time now, Session& session);
 

@@ -24,6 +24,9 @@ class SessionTimers : public TimerArray {
         reachability_(store, lifetimes, arena) {}
 
   void UpdateTimer(const Session& session) {
+    if (session.has_ended) {
+      return SetTimer(store_.GetId(session), lifetimes_.GetPortReleaseTick(session));
+    }
     SetTimer(store_.GetId(session),
              std::min({lifetimes_.GetExpiryTick(session) - GetNoticeTickCount(session),
                        probes_.GetProbeTick(session), reachability_.GetCheckTick(session)}));

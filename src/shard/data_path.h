@@ -42,6 +42,7 @@ class DataPath {
   // Call it after `config.cluster_keys` or `config.blocked_destinations` has changed.
   void Reload();
   void HandleClusterState(Time now, const store::ClusterState& state);
+  void SetTenants(const slice::TenantTable& tenants) { input_.SetTenants(tenants); }
   void SetUplinkStatus(absl::Status status) { uplink_status_ = std::move(status); }
 
   // Runs the fast path on a tunnel datagram from the worker's socket, which no XDP program has

@@ -5,6 +5,7 @@
 #include "slice/wait_queues.h"
 #include "store/actions.h"
 #include "store/queries.h"
+#include "wire/records.h"
 
 namespace shardnat::shard {
 namespace {
@@ -78,7 +79,8 @@ void HostedSlice::SendDelivery(VmId vm, TenantId tenant, Bytes packet,
 }
 
 void HostedSlice::SendRedirect(const tunnel::Redirect& redirect) {
-  context_.data_path.output().SendRedirect(context_.now, redirect);
+  context_.data_path.output().SendMessageToVm(
+      context_.now, redirect.vm, tunnel::MessageType::kRedirect, wire::EncodeRecord(redirect));
 }
 
 void HostedSlice::SendLookup(const slice::PacketHeader& header, Bytes packet) {
@@ -116,6 +118,11 @@ void HostedSlice::AdoptVmLocation(const tunnel::AttachmentMessage& location) {
 
 void HostedSlice::SendAnnouncementAck(const tunnel::AttachmentMessage& location) {
   context_.data_path.output().SendAnnouncementAck(context_.now, replica_.GetRecord().id, location);
+}
+
+void HostedSlice::SendCloseAcks(VmId vm, Bytes notices) {
+  context_.data_path.output().SendMessageToVm(context_.now, vm, tunnel::MessageType::kCloseAcks,
+                                              notices);
 }
 
 void HostedSlice::ReturnPacket(nat::Direction direction, const slice::PacketHeader& header,

@@ -58,6 +58,7 @@ class HostedSlice final : private slice::SliceOutput {
   void SendMessage(SliceId destination, tunnel::Topic topic, Bytes message) override;
   std::optional<tunnel::AttachmentMessage> FindVmLocation(VmId vm) const override;
   void AdoptVmLocation(const tunnel::AttachmentMessage& location) override;
+  void SendCloseAcks(VmId vm, Bytes notices) override;
   void SendAnnouncementAck(const tunnel::AttachmentMessage& location) override;
   void ReturnPacket(nat::Direction direction, const slice::PacketHeader& header,
                     Bytes packet) override;

@@ -1,5 +1,6 @@
 #include "shard/packet_input.h"
 
+#include "base/concatenate.h"
 #include "packet/ip_header.h"
 #include "tunnel/keys.h"
 #include "tunnel/lookup_message.h"
@@ -169,20 +170,32 @@ std::optional<SliceInput> PacketInput::AnswerHostMessage(Time now, Bytes datagra
         header->stamp.send_time + tunnel::ToCoarseTime(min_age.count());
     hosts_.SendToHost(now, *sender, MessageType::kAccepted, wire::EncodeRecord(send_clock));
   }
-  if (is_current && header->stamp.message_type == MessageType::kAnnouncement) {
-    announcement_ = {sender->attachment, sender->inside_address};
+  const MessageType type = header->stamp.message_type;
+  const Bytes message = body.subspan(sizeof(Ipv4Address));
+  if (is_current && (type == MessageType::kAnnouncement || type == MessageType::kCloseNotices)) {
+    const bool has_notices = type == MessageType::kCloseNotices;
+    if (message.size() > tunnel::kMaxCloseNoticeCount * sizeof(tunnel::CloseNotice)) {
+      return Drop(ShardDrop::kMalformedDatagram);
+    }
+    slice_message_ = ConcatenateBytes(
+        wire::EncodeRecord(tunnel::AttachmentMessage{sender->attachment, sender->inside_address}),
+        message);
     return SliceInput{Kind::kMessage,
                       {.slice = header->hop.slice, .history = history},
-                      wire::EncodeRecord(announcement_),
-                      {header->hop.slice, tunnel::Topic::kAnnouncement}};
+                      slice_message_,
+                      {header->hop.slice,
+                       has_notices ? tunnel::Topic::kCloseNotices : tunnel::Topic::kAnnouncement}};
   }
-  if (header->stamp.message_type == MessageType::kMapRequest) {
-    maps_.AnswerRequest(body.subspan(sizeof(Ipv4Address)), [&](Bytes chunk) {
+  if (type == MessageType::kMapRequest) {
+    maps_.AnswerRequest(message, [&](Bytes chunk) {
       hosts_.SendToHost(now, *sender, MessageType::kMapChunk, chunk);
     });
+  } else if (is_current) {
+    const tunnel::FlowTimeouts timeouts =
+        slice::GetFlowTimeouts(config_.slice.nat.timeouts, tenants_, sender->attachment.tenant);
+    hosts_.SendToHost(now, *sender, MessageType::kAccepted, wire::EncodeRecord(timeouts));
   } else {
-    hosts_.SendToHost(now, *sender, is_current ? MessageType::kAccepted : MessageType::kSuperseded,
-                      {});
+    hosts_.SendToHost(now, *sender, MessageType::kSuperseded, {});
   }
   return std::nullopt;
 }

@@ -3,6 +3,7 @@
 #include "shard/destination_filter.h"
 #include "shard/map_source.h"
 #include "shard/packet_output.h"
+#include "slice/tenant_policy.h"
 
 namespace shardnat::shard {
 
@@ -21,6 +22,8 @@ class PacketInput {
         output_(output),
         drops_(drops) {}
 
+  void SetTenants(const slice::TenantTable& tenants) { tenants_ = tenants; }
+
   // `datagram` is untrusted, and has arrived at this machine at `arrival_time`. The result points
   // into it or into this object, and is valid until the next call.
   std::optional<SliceInput> DecodeDatagram(Time now, Time arrival_time, Bytes datagram);
@@ -36,7 +39,7 @@ class PacketInput {
                                                tunnel::TransitHistory history);
   std::optional<SliceInput> DecodeLookup(const tunnel::SliceMessageHeader& header,
                                          tunnel::TransitHistory history, Bytes message);
-  // Returns an announcement, which the slice's owner answers.
+  // Returns an announcement or close notices, which the slice's owner answers.
   std::optional<SliceInput> AnswerHostMessage(Time now, Bytes datagram,
                                               tunnel::TransitHistory history);
   void RelayToHost(Duration wait_time, Bytes datagram);
@@ -52,7 +55,8 @@ class PacketInput {
   HostOutput& hosts_;
   PacketOutput& output_;
   Counters<ShardDrop>& drops_;
-  tunnel::AttachmentMessage announcement_;
+  slice::TenantTable tenants_;
+  std::vector<uint8_t> slice_message_;
   // By SliceMessageHeader::sender. Forgetting one would make its captured datagrams valid again.
   absl::flat_hash_map<uint32_t, tunnel::PeerClock> shard_clocks_;
 };

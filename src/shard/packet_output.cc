@@ -55,10 +55,10 @@ void PacketOutput::SendDelivery(Time now, const Delivery& delivery, Bytes packet
                     MakeHopHeader(now, delivery.source, delivery.history));
 }
 
-void PacketOutput::SendRedirect(Time now, const tunnel::Redirect& redirect) {
-  const fastpath::VmLocation vm = vms_.Locate(redirect.vm);
+void PacketOutput::SendMessageToVm(Time now, VmId id, MessageType type, Bytes message) {
+  const fastpath::VmLocation vm = vms_.Locate(id);
   if (!vm.is_known) return drops_.Add(ShardDrop::kUnknownVm);
-  hosts_.SendToHost(now, vm, MessageType::kRedirect, wire::EncodeRecord(redirect));
+  hosts_.SendToHost(now, vm, type, message);
 }
 
 void PacketOutput::SendAnnouncementAck(Time now, SliceId slice,

@@ -43,7 +43,7 @@ class PacketOutput {
   void RelayEgress(Time now, const store::ShardRegistration& shard, Time shard_time, SliceId slice,
                    Bytes packet, tunnel::TransitHistory history);
   void SendDelivery(Time now, const Delivery& delivery, Bytes packet);
-  void SendRedirect(Time now, const tunnel::Redirect& redirect);
+  void SendMessageToVm(Time now, VmId id, tunnel::MessageType type, Bytes message);
   void SendAnnouncementAck(Time now, SliceId slice, const tunnel::AttachmentMessage& location);
   // Through a router, unless the endpoint of the slice's `worker` is given. What takes one path to
   // one slice stays in order.

@@ -233,6 +233,7 @@ bool ShardWorker::AdoptNewestTenants() {
 }
 
 void ShardWorker::DistributeClusterChange() {
+  context_.data_path.SetTenants(context_.cluster_state->tenants);
   if (const placement::MapPointer& map = GetMap()) {
     context_.announcer.SetMapVersion(map->version(), map->slices().front().id);
   }

@@ -66,6 +66,11 @@ bool Admission::ShouldShed(TenantId tenant) const {
          count * waiting_tenants_.size() >= kSaturatedQueueLength;
 }
 
+bool Admission::IsAdmitted(const packet::FlowKey& flow) const {
+  const nat::Session* session = sessions_.FindByFlow(flow);
+  return session != nullptr && !session->has_ended;
+}
+
 void Admission::AdmitPacket(Time now, const TransitPacket& packet) {
   SHARDNAT_CHECK(packet.CanOpenSession());
   const TenantId tenant = packet.header.tenant;
@@ -101,6 +106,11 @@ void Admission::CreateSession(Time now, const TransitPacket& packet) {
     emitter_.AbandonPacket(packet, Refusal::kBuddyUnreachable, Drop::kWaitQueueFull);
     return;
   }
+  if (nat::Session* ended_session = sessions_.FindByFlow(packet.GetFlow())) {
+    logger_.ReviveSession(now, *ended_session, packet.header.marks.connection_number);
+    queues_.PushPacket(now, {WaitCause::kReuseBarrier}, packet, log_.AppendBarrier());
+    return quotas_.RecordNewSession(now, ended_session->tenant);
+  }
   const nat::Session* session = BindPort(now, packet);
   if (session == nullptr) {
     if (!processor_.TryReferPacket(now, packet))
@@ -118,9 +128,11 @@ void Admission::CreateSession(Time now, const TransitPacket& packet) {
 const nat::Session* Admission::BindPort(Time now, const TransitPacket& packet) {
   if (closure_.IsClosed()) return nullptr;
   return logger_
-      .Create(now, packet.GetFlow(), packet.header.vm,
-              packet.view.IsInitialSyn() ? packet.view.GetTcpSequence() : 0, GetReferrer(packet),
-              [&](Endpoint endpoint) { return closure_.IsWithheld(now, endpoint); })
+      .Create(
+          now, packet.GetFlow(), packet.header.vm,
+          packet.view.IsInitialSyn() ? packet.view.GetTcpSequence() : 0, GetReferrer(packet),
+          [&](Endpoint endpoint) { return closure_.IsWithheld(now, endpoint); },
+          packet.header.marks.connection_number)
       .session;
 }
 
@@ -145,7 +157,8 @@ void Admission::HandleCommit(Time now, replication::LogIndex commit_index) {
 
 void Admission::FinishRefusal(Time now, TransitPacket& packet, Refusal reason) {
   // A later packet of the flow may have been admitted meanwhile.
-  if (sessions_.FindByFlow(packet.GetFlow()) != nullptr || processor_.MayHaveMoved(packet)) {
+  const nat::Session* session = sessions_.FindByFlow(packet.GetFlow());
+  if (session != nullptr ? !session->has_ended : processor_.MayHaveMoved(packet)) {
     return processor_.ProcessPacket(now, packet);
   }
   context_.CountRefusal(packet.GetFlow(), reason);
@@ -167,8 +180,7 @@ bool Admission::RetryFrontPacket(Time now, TenantId tenant) {
     return false;
   }
   const std::optional<Obstacle> obstacle = FindObstacle(now, tenant);
-  if (obstacle && obstacle->is_transient &&
-      sessions_.FindByFlow(front->packet.GetFlow()) == nullptr) {
+  if (obstacle && obstacle->is_transient && !IsAdmitted(front->packet.GetFlow())) {
     quotas_.RecordWaitingCountChange(tenant);
     return false;
   }
@@ -252,7 +264,7 @@ FlowTrace Admission::TraceNewFlow(Time now, const packet::FlowKey& flow) const {
 }
 
 uint32_t Admission::GetSessionCount(TenantId tenant) const {
-  return sessions_.ports().GetTenantUsage(tenant).bound_count;
+  return sessions_.ports().GetTenantUsage(tenant).GetSessionCount();
 }
 
 uint32_t Admission::GetWaitingCount(TenantId tenant) const {

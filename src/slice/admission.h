@@ -38,7 +38,8 @@ class Admission : private quota::QuotaDelegate {
 
   // Whether the slice is saturated and `tenant` has its share of a short queue.
   bool ShouldShed(TenantId tenant) const;
-  // If it creates a session, `packet` waits in that session's kSessionCommit queue.
+  // If it creates a session, `packet` waits in that session's kSessionCommit queue. The flow
+  // may have a live session with nat::Session::has_ended, which it then revives.
   void AdmitPacket(Time now, const TransitPacket& packet);
   // Returns true once for a session that AdmitPacket() has created.
   bool TakeNewSession(nat::SessionId id) { return new_session_ids_.erase(id) > 0; }
@@ -67,6 +68,7 @@ class Admission : private quota::QuotaDelegate {
   };
 
   std::optional<Obstacle> FindObstacle(Time now, TenantId tenant) const;
+  bool IsAdmitted(const packet::FlowKey& flow) const;
   void CreateSession(Time now, const TransitPacket& packet);
   // Returns null if this slice has no port for `packet`.
   const nat::Session* BindPort(Time now, const TransitPacket& packet);

@@ -20,8 +20,9 @@ bool CanTranslate(ReplicatedTable& table, const TransitPacket& packet,
   // An outbound error can be a message of the host agent.
   if ((kind == PacketKind::kIcmpError && packet.IsOutbound()) ||
       (kind == PacketKind::kTcp && !IsOfOpenConnection(packet.view, session)) ||
-      session.status != nat::SessionStatus::kLive || session.is_expiring ||
-      session.NeedsRenewalFor(packet.view)) {
+      (packet.CanOpenSession() &&
+       !session.HasCommittedNumber(packet.header.marks.connection_number)) ||
+      !session.CanTranslate() || session.is_expiring || session.NeedsRenewalFor(packet.view)) {
     return false;
   }
   return packet.IsOutbound() ? session.vm == packet.header.vm

@@ -35,6 +35,7 @@ std::string_view GetName(Activity activity) {
   static constexpr std::array kNames = {"outbound_translated",
                                         "inbound_translated",
                                         "session_created",
+                                        "session_ended_by_host",
                                         "lookup_relayed",
                                         "lookup_restarted",
                                         "lookup_repeated",

@@ -39,6 +39,7 @@ enum class Activity : uint8_t {
   kOutboundTranslated,
   kInboundTranslated,
   kSessionCreated,
+  kSessionEndedByHost,
   kLookupRelayed,
   kLookupRestarted,  // Under a newer map.
   kLookupRepeated,   // Because a miss was unconfirmed.

@@ -56,7 +56,8 @@ bool Emitter::TryDropCopy(const TransitPacket& packet, const nat::Session* sessi
   const bool is_usable =
       packet.view.kind != packet::PacketKind::kTcp &&
       (session == nullptr ||
-       fastpath::CanTranslateDatagramCopy(GetOriginTimeNs(packet), GetCommitTimeNs(*session)));
+       (session->HasCommittedNumber(packet.header.marks.connection_number) &&
+        fastpath::CanTranslateDatagramCopy(GetOriginTimeNs(packet), GetCommitTimeNs(*session))));
   context_.drops.Add(Drop::kUnusableCopy, !is_usable);
   return !is_usable;
 }

@@ -8,7 +8,8 @@ using fastpath::SessionMode;
 // The worker keeps every packet that may have to wait for the log, or must not be translated: those
 // of a handshake, of a renewal, before an expiry, and after a close.
 SessionMode SelectMode(const nat::Session& session) {
-  if (session.status != nat::SessionStatus::kLive || session.is_expiring ||
+  if (!session.CanTranslate() || session.is_expiring ||
+      (session.is_number_uncommitted && session.protocol != packet::Protocol::kTcp) ||
       (session.flow_state & (nat::kOverdue | nat::kRenewing)) != 0) {
     return SessionMode::kPassToWorker;
   }
@@ -78,14 +79,12 @@ void FastTable::UpdateSession(nat::SessionId id, const nat::Session& session, bo
     mode = session.protocol == packet::Protocol::kTcp ? SessionMode::kTranslateOutbound
                                                       : SessionMode::kPassToWorker;
   }
-  if (session.protocol != packet::Protocol::kTcp && session.status == nat::SessionStatus::kLive &&
-      GetCommitTimeNs(id) == fastpath::kUnknownCommitTime) {
-    if (id >= commit_times_ns_.size())
-      commit_times_ns_.resize(id + 1, fastpath::kUnknownCommitTime);
-    commit_times_ns_[id] = kNewCommit;
-    newly_committed_ids_.push_back(id);
-  }
-  if (IsInstalled(id)) return session_writer_.SetMode(indexes_[id], mode);
+  if (!IsInstalled(id)) InstallSession(id, session);
+  if (session.protocol != packet::Protocol::kTcp) UpdateDatagramRules(id, session);
+  if (IsInstalled(id)) session_writer_.SetMode(indexes_[id], mode);
+}
+
+void FastTable::InstallSession(nat::SessionId id, const nat::Session& session) {
   if (id >= indexes_.size()) indexes_.resize(id + 1, kUnused);
   missing_count_ -= indexes_[id] == kMissing;
   const fastpath::Binding binding{.tenant = session.tenant,
@@ -98,15 +97,25 @@ void FastTable::UpdateSession(nat::SessionId id, const nat::Session& session, bo
                                   .slice = slice_,
                                   .generation = generation_,
                                   .protocol = session.protocol};
-  indexes_[id] = session_writer_.AddSession(binding, session.vm, mode).value_or(kMissing);
-  if (indexes_[id] != kMissing) {
-    if (session.protocol != packet::Protocol::kTcp) {
-      session_writer_.SetCommitTime(indexes_[id], GetCommitTimeNs(id));
-    }
-    return;
-  }
+  indexes_[id] = session_writer_.AddSession(binding, session.vm, SessionMode::kPassToWorker)
+                     .value_or(kMissing);
+  if (indexes_[id] != kMissing) return;
   ++missing_count_;
   slice_writer_.SetComplete(false);
+}
+
+void FastTable::UpdateDatagramRules(nat::SessionId id, const nat::Session& session) {
+  if (id >= commit_times_ns_.size()) commit_times_ns_.resize(id + 1, fastpath::kUnknownCommitTime);
+  const bool is_committed = session.CanTranslate() && !session.is_number_uncommitted;
+  if (session.has_ended) {
+    commit_times_ns_[id] = fastpath::kUnknownCommitTime;  // A revival is another admission.
+  } else if (is_committed && commit_times_ns_[id] == fastpath::kUnknownCommitTime) {
+    commit_times_ns_[id] = kNewCommit;
+    newly_committed_ids_.push_back(id);
+  }
+  if (!IsInstalled(id)) return;
+  session_writer_.SetCommitTime(indexes_[id], commit_times_ns_[id]);
+  if (is_committed) session_writer_.SetConnectionNumber(indexes_[id], session.connection_number);
 }
 
 void FastTable::RemoveSession(nat::SessionId id) {

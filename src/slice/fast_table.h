@@ -97,6 +97,9 @@ class FastTable final : public nat::SessionMirror {
   // In `commit_times_ns_`, for a session in `newly_committed_ids_`.
   static constexpr uint64_t kNewCommit = fastpath::kUnknownCommitTime - 1;
 
+  void InstallSession(nat::SessionId id, const nat::Session& session);
+  // For a UDP or ping session, whose outbound packets could all open one.
+  void UpdateDatagramRules(nat::SessionId id, const nat::Session& session);
   bool IsInstalled(nat::SessionId id) const {
     return id < indexes_.size() && indexes_[id] < kMissing;
   }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "slice/close_notices.h"
+
 namespace shardnat::slice {
 namespace {
 
@@ -31,6 +33,7 @@ LookupStep ReportMiss(PacketHeader next_header) {
 LookupStep ConcludeNoSession(const TransitPacket& packet) {
   if (packet.IsCopy()) return {LookupAction::kDropCopy};
   if (packet.CanOpenSession()) return {LookupAction::kAdmit};
+  if (ReadCloseNotice(packet)) return {LookupAction::kAckAfterBarrier};
   return {CanCauseReset(packet.view) ? LookupAction::kResetAfterBarrier
                                      : LookupAction::kDropWithoutSession};
 }
@@ -107,7 +110,7 @@ LookupStep PlanLookupStep(SliceId slice, const placement::PlacementMap* map,
   // The pass has ended at its home.
   if (map->version() < version_floor) return {LookupAction::kWaitForMap};
   const LookupStep step = ConcludeNoSession(packet);
-  if ((step.action == LookupAction::kAdmit || step.action == LookupAction::kResetAfterBarrier) &&
+  if (step.action != LookupAction::kDropWithoutSession && step.action != LookupAction::kDropCopy &&
       (header.flags & kHasUnconfirmedMiss) != 0) {
     return StartPass(slice, *map, version_floor, summaries, packet, /*is_repetition=*/true);
   }

@@ -42,6 +42,7 @@ enum class LookupAction : uint8_t {
   kWaitForMap,
   kAdmit,
   kResetAfterBarrier,
+  kAckAfterBarrier,  // For a close notice.
   kDropWithoutSession,
   kDropCopy,
   kDropAtHopLimit,

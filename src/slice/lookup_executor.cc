@@ -51,6 +51,9 @@ void LookupExecutor::TakeLookupStep(Time now, const TransitPacket& packet, const
     case LookupAction::kResetAfterBarrier:
       return wait_limiter_.QueuePacket(now, {WaitCause::kResetBarrier}, packet,
                                        log_.AppendBarrier());
+    case LookupAction::kAckAfterBarrier:
+      return close_notices_.ApplyNotice(now, packet.header.vm, ReadCloseNotice(packet).value(),
+                                        /*session=*/nullptr);
     case LookupAction::kDropWithoutSession:
       return context_.drops.Add(Drop::kOutboundWithoutSession);
     case LookupAction::kDropCopy:

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "slice/close_notices.h"
 #include "slice/lookup.h"
 #include "slice/overflow.h"
 #include "slice/wait_limiter.h"
@@ -11,7 +12,8 @@ class LookupExecutor {
  public:
   LookupExecutor(SliceContext& context, ReplicatedTable& table, replication::Log& log,
                  WaitQueues& queues, WaitLimiter& wait_limiter, Emitter& emitter,
-                 Admission& admission, const HolderSummaries& holder_summaries, Overflow& overflow)
+                 Admission& admission, const HolderSummaries& holder_summaries, Overflow& overflow,
+                 CloseNotices& close_notices)
       : context_(context),
         table_(table),
         log_(log),
@@ -20,7 +22,8 @@ class LookupExecutor {
         emitter_(emitter),
         admission_(admission),
         holder_summaries_(holder_summaries),
-        overflow_(overflow) {}
+        overflow_(overflow),
+        close_notices_(close_notices) {}
 
   // For an outbound `packet` that has no session in this slice.
   void ContinueLookup(Time now, TransitPacket& packet);
@@ -44,6 +47,7 @@ class LookupExecutor {
   Admission& admission_;
   const HolderSummaries& holder_summaries_;
   Overflow& overflow_;
+  CloseNotices& close_notices_;
 };
 
 }  // namespace shardnat::slice

@@ -151,6 +151,9 @@ void Ownership::HandleMessage(Time now, tunnel::TopicHeader header, Bytes messag
     is_valid = overflow_.HandleMessage(now, header.source, message);
   } else if (header.topic == Topic::kAnnouncement) {
     is_valid = HandleAnnouncement(message);
+  } else if (header.topic == Topic::kCloseNotices) {
+    is_valid = close_notices_.HandleMessage(
+        now, message, [&](TransitPacket& notice) { lookups_.ContinueLookup(now, notice); });
   } else if (header.topic == Topic::kQuota) {
     // Under an older map than an earlier owner's, the slice could take a former ledger's grant.
     if (context_.map && !HasCurrentMap()) return;
@@ -172,6 +175,7 @@ void Ownership::HandleCommit(Time now, replication::LogIndex commit_index) {
       });
   admission_.HandleCommit(now, commit_index);
   overflow_.HandleCommit(commit_index);
+  close_notices_.HandleCommit(commit_index);
   while (!announcements_.empty() && announcements_.front().first <= commit_index) {
     context_.output.SendAnnouncementAck(announcements_.front().second);
     announcements_.pop_front();

@@ -34,6 +34,9 @@ class Ownership final : private SessionObserver, private PacketProcessor {
   // See FastTable::HoldSession().
   void OpenFlushedSessions();
   void HandleSessionConfirmed(Time now, nat::Session& session) override;
+  void HandleSessionEnded(TenantId tenant) override {
+    admission_.quotas().RecordEndedSession(tenant);
+  }
   void HandleSessionRemoved(Time now, nat::SessionId id, TenantId tenant) override;
   void ProcessPacket(Time now, TransitPacket& packet) override {
     packet_path_.ProcessPacket(now, packet);
@@ -66,10 +69,12 @@ class Ownership final : private SessionObserver, private PacketProcessor {
   Overflow overflow_;
   WaitLimiter wait_limiter_{context_, queues_, emitter_, admission_};
   UpdateWaits update_waits_{context_, table_, log_, queues_, emitter_, *this};
-  LookupExecutor lookups_{context_,      table_,   log_,       queues_,
-                          wait_limiter_, emitter_, admission_, holder_summaries_,
-                          overflow_};
-  PacketPath packet_path_{context_, table_, log_, wait_limiter_, update_waits_, emitter_, lookups_};
+  CloseNotices close_notices_{context_, table_, log_};
+  LookupExecutor lookups_{context_,      table_,        log_,       queues_,
+                          wait_limiter_, emitter_,      admission_, holder_summaries_,
+                          overflow_,     close_notices_};
+  PacketPath packet_path_{context_, table_,   log_,       wait_limiter_, update_waits_,
+                          emitter_, lookups_, admission_, close_notices_};
 };
 
 }  // namespace shardnat::slice

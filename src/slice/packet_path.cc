@@ -81,6 +81,9 @@ void PacketPath::ProcessPacket(Time now, TransitPacket& packet) {
 
 void PacketPath::ProcessOutbound(Time now, TransitPacket& packet, nat::Session* session,
                                  bool follows_commit) {
+  if (const auto notice = ReadCloseNotice(packet); notice && session != nullptr) {
+    return close_notices_.ApplyNotice(now, packet.header.vm, *notice, session);
+  }
   if (emitter_.TryDropCopy(packet, session)) return;
   // A VM that has taken over an inside address cannot use its predecessor's session.
   const bool is_of_other_vm = session != nullptr && session->vm != packet.header.vm;
@@ -92,10 +95,14 @@ void PacketPath::ProcessOutbound(Time now, TransitPacket& packet, nat::Session* 
       tracker_.IsReplayedSyn(now, *session, packet.view)) {
     return context_.drops.Add(Drop::kReplayedSyn);
   }
+  const tunnel::PacketMarks& marks = packet.header.marks;
   if (session->status == nat::SessionStatus::kLive) {
     if (is_of_other_vm) {
       logger_.Delete(*session);
-    } else if (session->IsReopenedBy(packet.view)) {
+    } else if (packet.CanOpenSession() && marks.is_previous_closed &&
+               marks.connection_number > session->connection_number) {
+      logger_.EndSession(now, *session);
+    } else if (!session->has_ended && session->IsReopenedBy(packet.view)) {
       const bool may_have_copy = packet.header.history.IsExpired(now, nat::kTickDuration);
       tracker_.Reopen(now, *session, may_have_copy);
       follows_commit = false;
@@ -107,8 +114,16 @@ void PacketPath::ProcessOutbound(Time now, TransitPacket& packet, nat::Session* 
     QueueForSession(now, packet, *session);
     return;
   }
+  if (session->has_ended) {
+    if (packet.CanOpenSession()) return admission_.AdmitPacket(now, packet);
+    return context_.drops.Add(Drop::kOutboundWithoutSession);
+  }
   if (tracker_.NeedsRenewal(now, *session, packet.view)) {
     return update_waits_.QueueForRenewal(now, packet, *session);
+  }
+  if (packet.CanOpenSession() && !session->HasCommittedNumber(marks.connection_number)) {
+    logger_.RaiseConnectionNumber(now, *session, marks.connection_number);
+    return wait_limiter_.QueuePacket(now, {WaitCause::kReuseBarrier}, packet, log_.AppendBarrier());
   }
   if (!follows_commit && session->MayBeRestartedBy(packet.view)) {
     // The other replica may have seen the previous connection close, and would expire this one.
@@ -147,7 +162,7 @@ void PacketPath::ProcessInbound(Time now, TransitPacket& packet) {
   }
   if (session->status == nat::SessionStatus::kUnconfirmed) {
     QueueForSession(now, packet, *session);
-  } else if (session->status != nat::SessionStatus::kLive || tracker_.IsVmUnreachable(*session)) {
+  } else if (!session->CanTranslate() || tracker_.IsVmUnreachable(*session)) {
     context_.drops.Add(Drop::kInboundWithoutSession);
   } else if (nat::IsTtlExpired(packet.view)) {
     emitter_.AnswerExpiredTtl(now, packet);

@@ -20,7 +20,7 @@ class PacketPath {
  public:
   PacketPath(SliceContext& context, ReplicatedTable& table, replication::Log& log,
              WaitLimiter& wait_limiter, UpdateWaits& update_waits, Emitter& emitter,
-             LookupExecutor& lookups)
+             LookupExecutor& lookups, Admission& admission, CloseNotices& close_notices)
       : context_(context),
         table_(table),
         sessions_(table.sessions()),
@@ -30,7 +30,9 @@ class PacketPath {
         wait_limiter_(wait_limiter),
         update_waits_(update_waits),
         emitter_(emitter),
-        lookups_(lookups) {}
+        lookups_(lookups),
+        admission_(admission),
+        close_notices_(close_notices) {}
 
   // Validates and reassembles a packet that has just arrived. Its view may be invalid.
   void ReceivePacket(Time now, TransitPacket& packet);
@@ -56,6 +58,8 @@ class PacketPath {
   UpdateWaits& update_waits_;
   Emitter& emitter_;
   LookupExecutor& lookups_;
+  Admission& admission_;
+  CloseNotices& close_notices_;
 };
 
 }  // namespace shardnat::slice

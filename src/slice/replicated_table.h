@@ -12,11 +12,12 @@
 
 namespace shardnat::slice {
 
-// Learns of the commits that waiting packets depend on. Both methods may modify the table.
+// Learns of the commits that waiting packets depend on. Its methods may modify the table.
 class SessionObserver {
  public:
   virtual ~SessionObserver() = default;
   virtual void HandleSessionConfirmed(Time now, nat::Session& session) = 0;
+  virtual void HandleSessionEnded(TenantId tenant) = 0;
   virtual void HandleSessionRemoved(Time now, nat::SessionId id, TenantId tenant) = 0;
 };
 
@@ -65,6 +66,7 @@ class ReplicatedTable : private nat::SessionDelegate {
   uint64_t AppendRecord(Bytes record) override;
   void HandleFirstSession(VmId vm) override;
   void HandleSessionConfirmed(Time now, nat::Session& session) override;
+  void HandleSessionEnded(TenantId tenant) override { observer_->HandleSessionEnded(tenant); }
   void HandleSessionRemoved(Time now, nat::SessionId id, const nat::Session& session) override;
 
   const SliceContext& context_;

@@ -40,6 +40,8 @@ class SliceOutput {
   }
   // Takes a location from another shard, in every role. May call Slice::HandleVmChange().
   virtual void AdoptVmLocation(const tunnel::AttachmentMessage& /*location*/) {}
+  // `notices` are of type tunnel::CloseNotice.
+  virtual void SendCloseAcks(VmId /*vm*/, Bytes /*notices*/) {}
   virtual void SendAnnouncementAck(const tunnel::AttachmentMessage& /*location*/) {}
 
   // Called from StopOwning() with each packet that was waiting, for the slice's next owner.

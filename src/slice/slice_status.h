@@ -64,7 +64,7 @@ struct RefusalSource {
 
 struct TenantStatus {
   TenantId tenant{};
-  nat::TenantUsage ports;  // `bound_count` is the number of sessions.
+  nat::TenantUsage ports;
   Counters<Refusal> refusals;
   std::vector<RefusalSource> refusal_sources;
 };

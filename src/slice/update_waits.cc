@@ -99,8 +99,7 @@ void UpdateWaits::ProcessPackets(Time now, QueueKey key) {
 void UpdateWaits::DeliverReplies(Time now, QueueKey key) {
   queues_.ReleaseAllPackets(now, key, [this, key](Time, TransitPacket& packet) {
     const nat::Session* session = sessions_.GetSession(key.id);
-    if (session != nullptr && session->IsDestinationOf(packet.view) &&
-        session->status == nat::SessionStatus::kLive) {
+    if (session != nullptr && session->IsDestinationOf(packet.view) && session->CanTranslate()) {
       emitter_.TranslateInbound(packet, *session);
     } else {
       context_.drops.Add(Drop::kInboundWithoutSession);

@@ -39,9 +39,9 @@ static_assert(sizeof(CloseNotice) == 24);
 // The limit of both message types. They fit the smallest underlay MTU.
 inline constexpr size_t kMaxCloseNoticeCount = 48;
 
-// The body of a kShardMessage of type kFlowTimeouts: the timeouts of the VM's tenant. It precedes
-// the answer to each kHello of a current attachment, and the last one to arrive applies, also to
-// existing flows. A host that has none for a VM sends no notice for it, and expires no entry.
+// The body of a kAccepted that answers a kHello: the timeouts of the VM's tenant. The last ones to
+// arrive apply, also to existing flows. A host that has none for a VM sends no notice for it, and
+// expires no entry.
 struct FlowTimeouts {
   // The host sends a notice after this long without a packet...
   uint32_t tcp_opening_ms = 0;      // ...of a connect that no SYN-ACK has answered.

@@ -76,7 +76,7 @@ absl::StatusOr<json> ListTenants(server::ShardServer& node, const json& body) {
         node, id, [&](const slice::Slice& slice, Time) { statuses = slice.ListTenants(); }));
     for (const slice::TenantStatus& status : statuses) {
       TenantTotals& totals = totals_by_tenant[status.tenant];
-      totals.session_count += status.ports.bound_count;
+      totals.session_count += status.ports.GetSessionCount();
       totals.quarantined_port_count += status.ports.quarantined_count;
     }
   }

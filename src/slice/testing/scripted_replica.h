@@ -8,6 +8,7 @@
 #include "quota/testing/fake_log.h"
 #include "slice/fast_slice.h"
 #include "slice/slice.h"
+#include "wire/records.h"
 
 namespace shardnat::slice {
 
@@ -90,6 +91,7 @@ class ScriptedReplica : private SliceOutput {
   std::deque<Lookup> lookups;
   std::vector<Message> messages;
   std::vector<tunnel::Redirect> redirects;
+  std::vector<std::vector<tunnel::CloseNotice>> close_acks;  // One element for each message.
   std::vector<nat::Direction> returned_directions;
   MapVersion requested_version = 0;
   std::vector<placement::Bucket> released_buckets;
@@ -106,6 +108,9 @@ class ScriptedReplica : private SliceOutput {
     deliveries.emplace_back(packet::ParsePacket(packet));
   }
   void SendRedirect(const tunnel::Redirect& redirect) override { redirects.push_back(redirect); }
+  void SendCloseAcks(VmId /*vm*/, Bytes notices) override {
+    close_acks.push_back(wire::DecodeRecords<tunnel::CloseNotice>(notices));
+  }
   void SendLookup(const PacketHeader& header, Bytes packet) override {
     lookups.push_back({header, {packet.begin(), packet.end()}});
   }

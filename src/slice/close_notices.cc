@@ -1,0 +1,96 @@
+#include "slice/close_notices.h"
+
+#include <algorithm>
+
+#include "packet/special_address.h"
+#include "wire/records.h"
+
+namespace shardnat::slice {
+namespace {
+
+using tunnel::CloseNotice;
+
+bool IsValidNotice(const CloseNotice& notice) {
+  return notice.protocol == ToNumber(packet::Protocol::kTcp) ||
+         notice.protocol == ToNumber(packet::Protocol::kUdp);
+}
+
+packet::FlowKey GetFlow(const tunnel::AttachmentMessage& sender, const CloseNotice& notice) {
+  return {sender.attachment.tenant,
+          static_cast<packet::Protocol>(notice.protocol),
+          {sender.inside_address, notice.inside_port},
+          {notice.remote_address, notice.remote_port}};
+}
+
+}  // namespace
+
+std::optional<CloseNotice> ReadCloseNotice(const TransitPacket& packet) {
+  if (!packet.IsOutbound() || !packet::IsIcmpError(packet.view, packet::IcmpError::kCloseNotice)) {
+    return std::nullopt;
+  }
+  return wire::DecodeRecord<CloseNotice>(packet::GetFlowMessageBody(packet.view));
+}
+
+bool CloseNotices::HandleMessage(Time now, Bytes message, LookupStarter start_lookup) {
+  const auto sender = wire::DecodeRecord<tunnel::AttachmentMessage>(message);
+  if (!sender) return false;
+  const Bytes body = message.subspan(sizeof(*sender));
+  const auto notices = wire::DecodeRecords<CloseNotice>(body);
+  if (body.size() % sizeof(CloseNotice) != 0 || notices.size() > tunnel::kMaxCloseNoticeCount ||
+      !std::ranges::all_of(notices, IsValidNotice)) {
+    return false;
+  }
+  context_.output.AdoptVmLocation(*sender);  // The buddy may have relayed the message.
+
+  const VmId vm = sender->attachment.vm;
+  for (const CloseNotice& notice : notices) {
+    const packet::FlowKey flow = GetFlow(*sender, notice);
+    nat::Session* session = table_.sessions().FindByFlow(flow);
+    if (session != nullptr || packet::IsSpecialPurposeAddress(flow.remote.address)) {
+      ApplyNotice(now, vm, notice, session);
+      continue;
+    }
+    packet::ResponseBuffer buffer;
+    TransitPacket packet{
+        packet::ParsePacket(packet::BuildFlowMessage(packet::IcmpError::kCloseNotice, flow, buffer,
+                                                     wire::EncodeRecord(notice))),
+        {.vm = vm,
+         .tenant = flow.tenant,
+         .slice = context_.id,
+         .history = {.first_arrival_time = now, .arrival_time = now}}};
+    start_lookup(packet);
+  }
+  return true;
+}
+
+void CloseNotices::ApplyNotice(Time now, VmId vm, const CloseNotice& notice,
+                               nat::Session* session) {
+  if (!log_.HasBuddy() || unacked_notices_.size() >= kMaxUnackedCloseNoticeCount) return;
+  if (session != nullptr && session->vm == vm && !session->has_ended &&
+      session->status != nat::SessionStatus::kDeleting &&
+      session->connection_number <= notice.connection_number) {
+    if (session->status != nat::SessionStatus::kLive) return;  // The host repeats the notice.
+    table_.nat().logger().EndSession(now, *session);
+    context_.activity.Add(Activity::kSessionEndedByHost);
+  }
+  if (ack_batches_.empty() || ack_batches_.back().vm != vm ||
+      ack_batches_.back().notice_count == tunnel::kMaxCloseNoticeCount) {
+    ack_batches_.push_back({.vm = vm});
+  }
+  // A deposed owner, which may lack the session, cannot commit the barrier.
+  ack_batches_.back().barrier = log_.AppendBarrier();
+  ++ack_batches_.back().notice_count;
+  unacked_notices_.push_back(notice);
+}
+
+void CloseNotices::HandleCommit(replication::LogIndex commit_index) {
+  for (; !ack_batches_.empty() && ack_batches_.front().barrier <= commit_index;
+       ack_batches_.pop_front()) {
+    const auto end = unacked_notices_.begin() + ack_batches_.front().notice_count;
+    ack_buffer_.assign(unacked_notices_.begin(), end);
+    unacked_notices_.erase(unacked_notices_.begin(), end);
+    context_.output.SendCloseAcks(ack_batches_.front().vm, wire::EncodeRecords(ack_buffer_));
+  }
+}
+
+}  // namespace shardnat::slice

@@ -1,0 +1,53 @@
+#pragma once
+
+// An owner's side of tunnel/close_notice.h.
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "packet/responses.h"
+#include "slice/replicated_table.h"
+#include "tunnel/close_notice.h"
+
+namespace shardnat::slice {
+
+// Bounds the work of one commit. Hosts repeat the excess.
+inline constexpr size_t kMaxUnackedCloseNoticeCount = 4096;
+
+// A notice whose session is not on the first slice continues as a packet of its flow, so that the
+// rules of lookups and referrals apply to it. Returns nullopt for any other packet.
+std::optional<tunnel::CloseNotice> ReadCloseNotice(const TransitPacket& packet);
+
+// Ends sessions at their hosts' notices, and acks each notice once its outcome is committed.
+class CloseNotices {
+ public:
+  using LookupStarter = absl::FunctionRef<void(TransitPacket&)>;
+
+  CloseNotices(SliceContext& context, ReplicatedTable& table, replication::Log& log)
+      : context_(context), table_(table), log_(log) {}
+
+  // `message` is a tunnel::AttachmentMessage and that VM's notices. Returns false if it is
+  // malformed.
+  bool HandleMessage(Time now, Bytes message, LookupStarter start_lookup);
+  // `session` is the flow's. It is null if a lookup has concluded that no slice has one.
+  void ApplyNotice(Time now, VmId vm, const tunnel::CloseNotice& notice, nat::Session* session);
+  void HandleCommit(replication::LogIndex commit_index);
+
+ private:
+  // The first `notice_count` of the remaining `unacked_notices_`.
+  struct AckBatch {
+    replication::LogIndex barrier = 0;
+    VmId vm{};
+    size_t notice_count = 0;
+  };
+
+  SliceContext& context_;
+  ReplicatedTable& table_;
+  replication::Log& log_;
+  std::deque<AckBatch> ack_batches_;
+  std::deque<tunnel::CloseNotice> unacked_notices_;
+  std::vector<tunnel::CloseNotice> ack_buffer_;
+};
+
+}  // namespace shardnat::slice
