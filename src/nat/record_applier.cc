@@ -10,6 +10,7 @@ namespace shardnat::nat {
 absl::Status RecordApplier::ApplyRecord(Time now, Bytes bytes, uint64_t position) {
   SHARDNAT_CHECK(!table_.IsOwned());
   apply_position_ = position;
+  table_.flow_reporter().SetAppliedPosition(position);
   while (!bytes.empty()) {
     RETURN_IF_ERROR(DecodeRecord(bytes, [&](const auto& entry) { return ApplyEntry(now, entry); }));
   }
@@ -17,6 +18,7 @@ absl::Status RecordApplier::ApplyRecord(Time now, Bytes bytes, uint64_t position
 }
 
 void RecordApplier::CommitAppliedRecords(uint64_t position) {
+  table_.flow_reporter().CommitAppliedRecords(position);
   while (!applied_creates_.empty() && applied_creates_.front().position <= position) {
     Session& session = *table_.GetSession(applied_creates_.front().id);
     session.status = SessionStatus::kLive;

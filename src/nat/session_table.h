@@ -99,6 +99,7 @@ class SessionTable : public SessionStore {
   SessionLifetimes& lifetimes() { return lifetimes_; }
   const SessionLifetimes& lifetimes() const { return lifetimes_; }
   SessionTimers& timers() { return timers_; }
+  FlowReporter& flow_reporter() { return flow_reporter_; }
   VmIndex& vm_index() { return vm_index_; }
   const VmIndex& vm_index() const { return vm_index_; }
   const SessionMirror& mirror() const { return mirror_; }
