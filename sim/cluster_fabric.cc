@@ -10,7 +10,7 @@ void Cluster::ReplaceKernel(Machine& machine, std::unique_ptr<Kernel> kernel) {
   machine.killed_cores.clear();
   machine.kernel = std::move(kernel);
   for (const auto& worker : machine.workers) {
-    worker->SetKernel(options_.uses_xdp ? machine.kernel.get() : nullptr);
+    worker->SetKernel(machine.kernel.get());
   }
 }
 
@@ -63,7 +63,7 @@ void Cluster::SendFromInternet(packet::PacketBuffer packet) {
   }
   const Node router = *selected_router;
   auto* kernel = dynamic_cast<RouterKernel*>(machines_.at(router).kernel.get());
-  if (kernel != nullptr && options_.uses_xdp && kernel->TakePlainPacket(packet)) {
+  if (kernel != nullptr && kernel->TakePlainPacket(packet)) {
     return transit_checker_.RecordArrival(packet);
   }
   GetWorker(router).QueueDeviceInput([this, router, packet = std::move(packet)](Time now) {

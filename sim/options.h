@@ -24,7 +24,6 @@ struct Options {
   uint32_t bucket_count = 61;
   bool has_single_homed_hosts = false;  // Host N knows only router N modulo `router_count`.
 
-  bool uses_xdp = true;
   size_t kernel_queue_length = 16'384;  // From an XDP program to each worker.
   uint32_t fast_path_session_capacity = 4096;
   uint32_t worker_packet_rate = 100'000;

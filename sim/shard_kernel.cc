@@ -49,8 +49,7 @@ bool ShardKernel::TakeDatagram(Endpoint source, Endpoint destination, Network::B
       uplink_.WritePacket(bytes.subspan(sizeof(tunnel::AttachedHeader), verdict.packet_size));
       break;
     case Counter::kInboundTranslated:
-      SendDelivery(destination.address, verdict,
-                   bytes.subspan(sizeof(tunnel::HopHeader), verdict.packet_size));
+      SendDelivery(verdict, bytes.subspan(sizeof(tunnel::HopHeader), verdict.packet_size));
       break;
     case Counter::kProbeAnswered:
       network_.SendDatagram(first_worker_.node(), destination, source,
@@ -66,12 +65,14 @@ bool ShardKernel::TakeDatagram(Endpoint source, Endpoint destination, Network::B
   return verdict.outcome != Counter::kPassedToKernel;
 }
 
-void ShardKernel::SendDelivery(Ipv4Address source, const fastpath::Verdict& verdict, Bytes packet) {
+void ShardKernel::SendDelivery(const fastpath::Verdict& verdict, Bytes packet) {
   const Bytes header = wire::EncodeRecord(verdict.delivery);
   Network::Buffer datagram(header.begin(), header.end());
   datagram.insert(datagram.end(), packet.begin(), packet.end());
-  network_.SendDatagram(first_worker_.node(), {source, verdict.source_port},
-                        verdict.delivery.attachment.GetHostEndpoint(), datagram);
+  network_.SendDatagram(
+      first_worker_.node(),
+      GetWorkerEndpoint(first_worker_.base_endpoint(), verdict.worker_index, SocketIndex::kPrimary),
+      verdict.delivery.attachment.GetHostEndpoint(), datagram);
 }
 
 void ShardKernel::PassRecords(Worker& worker, Time now, std::span<const Record> records) {

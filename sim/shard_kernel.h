@@ -28,7 +28,7 @@ class ShardKernel final : public Kernel {
   };
 
   static void PassRecords(Worker& worker, Time now, std::span<const Record> records);
-  void SendDelivery(Ipv4Address source, const fastpath::Verdict& verdict, Bytes packet);
+  void SendDelivery(const fastpath::Verdict& verdict, Bytes packet);
 
   const Worker& first_worker_;  // All workers have the machine's clock.
   Network& network_;

@@ -15,7 +15,6 @@ constexpr size_t kMaxBatchSize = 64;
 // The time from an input's arrival to its processing, and between immediate iterations.
 constexpr Duration kIterationDelay = 10us;
 constexpr int kMaxIdleIterationCount = 20'000;
-constexpr uint16_t kFirstFlowPort = 32'768;  // Only a shard with XDP has flow ports here.
 
 Duration ScaleDuration(Duration duration, double factor) {
   return std::chrono::ceil<Duration>(duration * factor);
@@ -111,10 +110,7 @@ void Worker::Send(std::span<const DatagramTrain> trains) {
   for (const DatagramTrain& train : trains) {
     SHARDNAT_CHECK(train.bytes.size() <= DatagramTrain::kMaxByteCount);
     SHARDNAT_CHECK(train.bytes.size() <= DatagramTrain::kMaxSegmentCount * train.segment_size);
-    Endpoint source = GetWorkerEndpoint(base_endpoint_, worker_index_, train.socket);
-    if (train.flow_port_index && kernel_ != nullptr) {
-      source.port = kFirstFlowPort + *train.flow_port_index;
-    }
+    const Endpoint source = GetWorkerEndpoint(base_endpoint_, worker_index_, train.socket);
     for (Bytes rest = train.bytes; !rest.empty();) {
       const Bytes datagram = rest.first(std::min<size_t>(rest.size(), train.segment_size));
       rest = rest.subspan(datagram.size());

@@ -43,6 +43,7 @@ class Worker final : public DatagramSender, public EventSink {
   void Pause(PausePoint point);
   void Resume();
 
+  Endpoint base_endpoint() const { return base_endpoint_; }
   Node node() const { return node_; }
   NodeCore* core() const { return core_.get(); }  // Null while stopped.
   // Increases with each Stop(), so that input for an earlier core can be recognized.

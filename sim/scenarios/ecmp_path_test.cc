@@ -1,7 +1,5 @@
 // Cuts of some of the ECMP paths from a shard to a host. The source port selects the path.
 
-#include <gtest/gtest-spi.h>
-
 #include "sim/scenarios/scenario.h"
 
 namespace shardnat::sim {
@@ -13,7 +11,7 @@ constexpr Node kShard = Node::Shard(0);
 constexpr Duration kLastTimelyRetransmission = 1400ms;
 
 // Cuts `cut_count` of 16 ECMP paths from a shard to a host. Returns the longest time until the last
-// lost reply, over the positions of those paths in the order of the probes.
+// lost reply, over the positions of those paths.
 Duration MeasureEcmpOutage(int cut_count) {
   constexpr int kPathCount = 16;
   constexpr Duration kReplyInterval = 50ms;
@@ -30,8 +28,7 @@ Duration MeasureEcmpOutage(int cut_count) {
       }
     };
     const auto is_cut = [&](const Message& message) {
-      return message.source_port != GetBaseEndpoint(kShard).port &&
-             (message.source_port + offset) % kPathCount < cut_count;
+      return (message.source_port + offset) % kPathCount < cut_count;
     };
     send_replies(500ms);
     const Time cut_time = sim.now();
@@ -47,21 +44,12 @@ Duration MeasureEcmpOutage(int cut_count) {
   return max_outage;
 }
 
-class EcmpPathTest : public testing::Test {
-  void SetUp() override {
-    if (!Scenario().cluster().options().uses_xdp) GTEST_SKIP() << "only XDP varies source ports";
-  }
-};
-
-TEST_F(EcmpPathTest, TcpRepliesResumeInTimeIfThreeQuartersOfThePathsAreCut) {
+TEST(EcmpPathTest, TcpRepliesResumeInTimeIfThreeQuartersOfThePathsAreCut) {
   EXPECT_LT(MeasureEcmpOutage(/*cut_count=*/12), kLastTimelyRetransmission);
 }
 
-// A known issue: the probes sample one path at a time.
-TEST_F(EcmpPathTest, TcpRepliesResumeInTimeIfOnePathIsCut) {
-  const Duration outage = MeasureEcmpOutage(/*cut_count=*/1);
-  EXPECT_LT(outage, 3s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(outage, kLastTimelyRetransmission), "outage");
+TEST(EcmpPathTest, TcpRepliesResumeInTimeIfOnePathIsCut) {
+  EXPECT_LT(MeasureEcmpOutage(/*cut_count=*/1), kLastTimelyRetransmission);
 }
 
 }  // namespace

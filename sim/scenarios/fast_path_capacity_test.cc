@@ -7,7 +7,7 @@
 namespace shardnat::sim {
 namespace {
 
-class FastPathCapacityTest : public testing::TestWithParam<bool> {
+class FastPathCapacityTest : public testing::Test {
  protected:
   static constexpr uint32_t kCapacity = 4;
 
@@ -30,21 +30,19 @@ class FastPathCapacityTest : public testing::TestWithParam<bool> {
     sim_.RunFor(1s);
   }
 
-  Scenario sim_{{.shard_count = 2,
-                 .uses_xdp = GetParam(),
-                 .fast_path_session_capacity = kCapacity,
-                 .worker_packet_rate = 1000}};
+  Scenario sim_{
+      {.shard_count = 2, .fast_path_session_capacity = kCapacity, .worker_packet_rate = 1000}};
   const std::deque<Flow>& flows_ = sim_.traffic().flows();
 };
 
-TEST_P(FastPathCapacityTest, SessionsThatDoNotFitMayExceedTheWorkerPacketRate) {
+TEST_F(FastPathCapacityTest, SessionsThatDoNotFitMayExceedTheWorkerPacketRate) {
   SendAboveWorkerPacketRate();
 
   EXPECT_EQ(sim_.cluster().GetCounter(kAllShards, "shard.dropped.worker_rate_limit"), 0);
   for (const Flow& flow : flows_) EXPECT_EQ(flow.undelivered_count, 0) << ToString(flow);
 }
 
-TEST_P(FastPathCapacityTest, FirstPacketThatAwaitsABuddyLimitsNoOtherSession) {
+TEST_F(FastPathCapacityTest, FirstPacketThatAwaitsABuddyLimitsNoOtherSession) {
   sim_.cluster().CrashNode(sim_.GetBuddy(SliceId{0}));
   sim_.RunFor(1s);
   sim_.traffic().OpenFlow(sim_.PlaceOnSlice({sim_.GetVm()}, SliceId{0}));
@@ -53,7 +51,7 @@ TEST_P(FastPathCapacityTest, FirstPacketThatAwaitsABuddyLimitsNoOtherSession) {
   EXPECT_EQ(sim_.cluster().GetCounter(kAllShards, "shard.dropped.worker_rate_limit"), 0);
 }
 
-TEST_P(FastPathCapacityTest, ShortStallOfTheWorkerLimitsNoSession) {
+TEST_F(FastPathCapacityTest, ShortStallOfTheWorkerLimitsNoSession) {
   Worker& worker = sim_.cluster().GetWorker(sim_.GetOwner(SliceId{0}));
   sim_.ScheduleAfter(100ms, [&] { worker.Pause(PausePoint::kBetweenIterations); });
   sim_.ScheduleAfter(150ms, [&] { worker.Resume(); });
@@ -64,7 +62,7 @@ TEST_P(FastPathCapacityTest, ShortStallOfTheWorkerLimitsNoSession) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drop_count, 0), "drop_count");
 }
 
-TEST_P(FastPathCapacityTest, SessionsEnterTheFastPathOnceEntriesAreFree) {
+TEST_F(FastPathCapacityTest, SessionsEnterTheFastPathOnceEntriesAreFree) {
   const auto count_fast_replies = [&] {
     constexpr const char* kCounterName = "shard.fast_inbound_translated";
     const auto previous_count = sim_.cluster().GetCounter(kAllShards, kCounterName);
@@ -82,8 +80,6 @@ TEST_P(FastPathCapacityTest, SessionsEnterTheFastPathOnceEntriesAreFree) {
 
   EXPECT_EQ(count_fast_replies(), kCapacity);
 }
-
-INSTANTIATE_TEST_SUITE_P(UsesXdp, FastPathCapacityTest, testing::Bool());
 
 }  // namespace
 }  // namespace shardnat::sim

@@ -55,8 +55,6 @@ TEST_P(FrozenMachineTest, BreaksNoFlowAndMisdeliversNoQueuedPacket) {
   sim_.cluster().PauseNode(node);
   const Network::RuleId queue = sim_.network().HoldMessages({.to = {node}});
   // That rule leaves the border router's traffic alone, which a router's XDP program then forwards.
-  // Without a program, replies depend on the end of the frozen machine's BFD session.
-  if (!sim_.cluster().options().uses_xdp) sim_.network().DropMessages({{node}, {kUpstream}});
   RunTraffic(duration);
   ASSERT_GT(sim_.network().GetMatchCount(queue), 0);
   for (const Flow* flow : lasting_flows_) EXPECT_TRUE(sim_.AuditFlow(*flow)) << ToString(*flow);
@@ -75,9 +73,8 @@ INSTANTIATE_TEST_SUITE_P(OwnerBuddyAndRouter, FrozenMachineTest,
                                           testing::Values(100ms, 700ms, 2s, 8s)));
 
 // A first packet waits in a router, while the owner gets the host's copy and then crashes.
-// Returns the number of refusals. The router has no XDP, so a pause of its process stops it too.
-size_t CountRefusalsOfQueuedPacket(bool freezes_machine) {
-  OwnershipScenario sim({.uses_xdp = false});
+TEST(QueuedPacketTest, RefusalCountsAtMostOnceAfterAFreeze) {
+  OwnershipScenario sim;
   Network& network = sim.network();
   sim.administrator().SetTenantSettings(TenantId{1}, {.session_cap = 1});
   sim.RunFor(1s);
@@ -92,7 +89,7 @@ size_t CountRefusalsOfQueuedPacket(bool freezes_machine) {
   network.RemoveRule(observer);
 
   sim.cluster().PauseNode(router);
-  if (freezes_machine) network.HoldMessages({.to = {router}});
+  network.HoldMessages({.to = {router}});
   sim.traffic().OpenFlow(sim.MakeFlowSpec(Protocol::kUdp));
   sim.RunFor(1s);
   EXPECT_EQ(sim.cluster().refused_flows().size(), 0);
@@ -102,13 +99,7 @@ size_t CountRefusalsOfQueuedPacket(bool freezes_machine) {
   network.RemoveAllRules();
   sim.cluster().ResumeNode(router);
   sim.RunFor(3s);
-  return sim.cluster().refused_flows().size();
-}
-
-TEST(QueuedPacketTest, RefusalCountsAtMostOnceAfterAPauseOrAFreeze) {
-  for (const bool freezes_machine : {false, true}) {
-    EXPECT_LE(CountRefusalsOfQueuedPacket(freezes_machine), 1) << freezes_machine;
-  }
+  EXPECT_LE(sim.cluster().refused_flows().size(), 1);
 }
 
 }  // namespace

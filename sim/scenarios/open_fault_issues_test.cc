@@ -34,9 +34,9 @@ TEST(OpenFaultIssuesTest, FlowIsAdmittedDuringASlowSnapshot) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_admitted), "is_admitted");
 }
 
-TEST(OpenFaultIssuesTest, RouterWithoutXdpThatRestartsAtOnceLosesNoReply) {
+TEST(OpenFaultIssuesTest, RouterProcessThatRestartsAtOnceLosesNoReply) {
   constexpr Duration kRestartDuration = 5ms;
-  OwnershipScenario sim({.uses_xdp = false});
+  OwnershipScenario sim;
   // The border router selects a router by a reply's addresses.
   for (uint32_t server = 0; server < 32; ++server) {
     sim.ConnectFlow({.vm = sim.GetVm(), .remote = {GetServerAddress(server), 443}});
@@ -48,7 +48,7 @@ TEST(OpenFaultIssuesTest, RouterWithoutXdpThatRestartsAtOnceLosesNoReply) {
   };
   send_replies(50ms);
   const Time crash_time = sim.now();
-  sim.cluster().CrashNode(Node::Router(0));
+  sim.cluster().KillProcess(Node::Router(0));
   send_replies(kRestartDuration);
   sim.cluster().StartNode(Node::Router(0));
   send_replies(500ms);
@@ -60,7 +60,7 @@ TEST(OpenFaultIssuesTest, RouterWithoutXdpThatRestartsAtOnceLosesNoReply) {
     ASSERT_GE(ToMilliseconds(packet.send_time - crash_time), 0);
     ASSERT_LT(ToMilliseconds(packet.send_time - crash_time), ToMilliseconds(kRestartDuration));
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
+  EXPECT_EQ(lost_count, 0);
 }
 
 // A VM sends 2,500 packets/s while its host agent is paused for 400 ms. The host's link carries

@@ -185,32 +185,5 @@ TEST(OpenPathIssuesTest, ReplayedRepliesCauseFewerThanThreeDuplicateAcks) {
   EXPECT_LT(result.duplicate_ack_count, 3);
 }
 
-TEST(OpenPathIssuesTest, VmGetsEachReplyOnceIfItsOriginalFollowsItsCopy) {
-  Scenario sim({.uses_xdp = false});
-  FlowSpec spec = sim.PlaceOnSlice({sim.GetVm(), packet::Protocol::kTcp}, kSlice);
-  spec.inside_port = 40'000;
-  RawFlow flow(sim, spec);
-  const auto count_replies = [&] {  // The handshake has copies too.
-    return std::ranges::count_if(CollectRawPackets(sim), [](const auto& received) {
-      return !packet::ParsePacket(received.bytes).GetPayload().empty();
-    });
-  };
-  sim.RunFor(200ms);
-  const Node owner = sim.GetOwner(kSlice);
-  sim.cluster().PauseNode(owner);
-  packet::PacketSpec reply{.ack = 1, .payload = "x"};
-  for (reply.sequence = 1; reply.sequence <= 5; ++reply.sequence) {
-    flow.SendPacket(Side::kServer, flow.BuildPacket(Side::kServer, reply));
-  }
-  sim.RunFor(10ms);
-  EXPECT_EQ(count_replies(), 5);
-  sim.cluster().ResumeNode(owner);
-  EXPECT_EQ(count_replies(), 0);
-  EXPECT_EQ(sim.cluster().GetCounter(kAllHosts, "host.copies_withheld"), 5);
-
-  reply.sequence = 1;  // The VM has dropped it, and the server repeats the same bytes.
-  EXPECT_TRUE(flow.IsTranslated(Side::kServer, reply));
-}
-
 }  // namespace
 }  // namespace shardnat::sim

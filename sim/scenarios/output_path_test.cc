@@ -13,9 +13,8 @@ constexpr Duration kMaxRelayDelay = 600ms;
 constexpr Duration kMaxHandoffDelay = 1200ms;
 
 enum class Cut : uint8_t { kFromShard, kToShard, kBothWays };
-using Parameters = std::tuple<Cut, bool /*uses_xdp*/>;
 
-class OutputPathTest : public testing::TestWithParam<Parameters> {
+class OutputPathTest : public testing::TestWithParam<Cut> {
  protected:
   OutputPathTest() {
     for (int host = 0; host < 3; ++host) {
@@ -29,7 +28,7 @@ class OutputPathTest : public testing::TestWithParam<Parameters> {
   }
 
   Network::RuleId CutFrom(Node shards, Node peers) {
-    const Cut cut = std::get<Cut>(GetParam());
+    const Cut cut = GetParam();
     if (cut == Cut::kToShard) std::swap(shards, peers);
     return sim_.network().DropMessages({{shards}, {peers}, cut == Cut::kBothWays});
   }
@@ -55,7 +54,7 @@ class OutputPathTest : public testing::TestWithParam<Parameters> {
 
   // A cut towards the shard drops only the answers to its probes.
   void ExpectOutageOfAtMost(Duration limit, Duration outage) {
-    EXPECT_EQ(outage == 0s, std::get<Cut>(GetParam()) == Cut::kToShard);
+    EXPECT_EQ(outage == 0s, GetParam() == Cut::kToShard);
     EXPECT_LE(outage, limit) << FormatDuration(outage);
     RecordProperty("outage", FormatDuration(outage));
   }
@@ -92,23 +91,17 @@ class OutputPathTest : public testing::TestWithParam<Parameters> {
     EXPECT_EQ(MeasureOutage(1s), 0s);
   }
 
-  Scenario sim_{{.host_count = 3,
-                 .slices_per_shard = 2,
-                 .shard_worker_count = 2,
-                 .uses_xdp = std::get<bool>(GetParam())}};
+  Scenario sim_{{.host_count = 3, .slices_per_shard = 2, .shard_worker_count = 2}};
   std::vector<const Flow*> flows_;
 };
 
-std::string NameParameters(const testing::TestParamInfo<Parameters>& info) {
+std::string NameParameters(const testing::TestParamInfo<Cut>& info) {
   constexpr std::array kNames = {"FromShard", "ToShard", "BothWays"};
-  return std::string(kNames.at(ToNumber(std::get<Cut>(info.param)))) +
-         (std::get<bool>(info.param) ? "WithXdp" : "WithoutXdp");
+  return kNames.at(ToNumber(info.param));
 }
 
 INSTANTIATE_TEST_SUITE_P(Cuts, OutputPathTest,
-                         testing::Combine(testing::Values(Cut::kFromShard, Cut::kToShard,
-                                                          Cut::kBothWays),
-                                          testing::Bool()),
+                         testing::Values(Cut::kFromShard, Cut::kToShard, Cut::kBothWays),
                          NameParameters);
 
 TEST_P(OutputPathTest, ShardWithASilentUplinkHandsItsSlicesOver) {

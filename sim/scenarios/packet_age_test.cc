@@ -96,13 +96,12 @@ TEST(PacketAgeTest, CopyIsNotSentToAShardThatHasFallenSilent) {
   }
 }
 
-// The parameter is Options::uses_xdp.
-class SocketWaitTest : public testing::TestWithParam<bool> {
+class SocketWaitTest : public testing::Test {
  protected:
   // Whether a reply arrives that waits for all shards and then for its host. Each pause lasts the
   // given percentage of the maximum age.
   static bool IsDeliveredAfterPauses(int shard_percentage, int host_percentage) {
-    Scenario sim({.uses_xdp = GetParam()});
+    Scenario sim;
     const Duration max_age = sim.cluster().options().shard.link.max_packet_age;
     // The fast path leaves ICMP to the worker.
     const Flow& flow = sim.ConnectFlow({sim.GetVm(), packet::Protocol::kIcmp});
@@ -120,15 +119,13 @@ class SocketWaitTest : public testing::TestWithParam<bool> {
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(WithAndWithoutXdp, SocketWaitTest, testing::Bool());
-
-TEST_P(SocketWaitTest, PausesBelowTheBoundLoseNoPacket) {
+TEST_F(SocketWaitTest, PausesBelowTheBoundLoseNoPacket) {
   EXPECT_TRUE(IsDeliveredAfterPauses(0, 80));
   EXPECT_TRUE(IsDeliveredAfterPauses(80, 0));
   EXPECT_TRUE(IsDeliveredAfterPauses(44, 44));
 }
 
-TEST_P(SocketWaitTest, PausesOfTwoNodesAddUp) {
+TEST_F(SocketWaitTest, PausesOfTwoNodesAddUp) {
   EXPECT_FALSE(IsDeliveredAfterPauses(52, 52));
   EXPECT_FALSE(IsDeliveredAfterPauses(105, 0));
 }

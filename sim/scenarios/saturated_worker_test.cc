@@ -59,36 +59,6 @@ class SaturatedWorkerTest : public testing::Test {
     ASSERT_EQ(sim_.GetOwner(slice), owner);
   }
 
-  // After each of `delays`, a saturated worker reads 10,000 datagrams of one tenant and then 100 of
-  // another. Returns how many of each group it has processed.
-  std::vector<uint64_t> ReceiveBacklogs(std::initializer_list<Duration> delays,
-                                        Duration wait_time) {
-    const Flow& flow = sim_.ConnectFlow({sim_.GetVm()});
-    Worker& worker = sim_.cluster().GetWorker(sim_.GetOwner(sim_.GetSlice(flow).id));
-    // The datagrams have no MAC, so the shard counts each one that it processes as unauthentic.
-    const auto count_processed = [&] {
-      return sim_.cluster().GetCounter(kAllShards, "shard.dropped.unauthentic_datagram");
-    };
-    std::vector<uint64_t> processed_counts;
-    const Worker::Input receive_backlog = [&](Time now) {
-      for (const auto& [tenant, count] : {std::pair(TenantId{1}, 10'000), {TenantId{2}, 100}}) {
-        Network::Buffer bytes(200);
-        StoreUnaligned(bytes.data(), tunnel::AttachedHeader{.attachment = {.tenant = tenant}});
-        const uint64_t previous_count = count_processed();
-        for (int index = 0; index < count; ++index) {
-          Network::Buffer copy = bytes;
-          const Datagram datagram{.bytes = copy, .wait_time = wait_time};
-          worker.core()->Receive(now, {&datagram, 1});
-        }
-        processed_counts.push_back(count_processed() - previous_count);
-      }
-    };
-    for (const Duration delay : delays)
-      sim_.ScheduleAfter(delay, [&] { worker.QueueInput(receive_backlog); });
-    SendDuringSaturation(flow, Side::kVm, /*loss_percent=*/0);
-    return processed_counts;
-  }
-
   Scenario sim_{MakeOptions()};
 };
 
@@ -117,21 +87,6 @@ TEST_F(SaturatedWorkerTest, FlowWhosePacketsAreAllLostKeepsItsPortUntilItIsIdle)
   EXPECT_TRUE(sim_.ProbeFlow(flow, Side::kServer));
   sim_.RunFor(2 * kIdleTimeout);
   EXPECT_FALSE(sim_.ProbeFlow(flow, Side::kServer));
-}
-
-TEST_F(SaturatedWorkerTest, FloodUsesOnlyItsShareOfTheSocket) {
-  for (int index = 0; index < MakeOptions().shard_count; ++index)
-    sim_.cluster().GetCore<shard::ShardWorker>(Node::Shard(index)).SetBufferUtilization(1);
-  const std::vector<uint64_t> processed_counts = ReceiveBacklogs({1s}, /*wait_time=*/100ms);
-  EXPECT_LT(processed_counts.at(0), 1000);
-  EXPECT_EQ(processed_counts.at(1), 100);
-}
-
-TEST_F(SaturatedWorkerTest, SustainedFloodUsesOnlyItsShareOfTheSocket) {
-  const std::vector<uint64_t> processed_counts = ReceiveBacklogs({1s, 4s}, /*wait_time=*/600ms);
-  EXPECT_EQ(processed_counts.at(0), 10'000);
-  EXPECT_LT(processed_counts.at(2), 1000);
-  EXPECT_EQ(processed_counts.at(3), 100);
 }
 
 TEST_F(SaturatedWorkerTest, NewCutToAHostIsBypassed) {

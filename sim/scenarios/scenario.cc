@@ -9,7 +9,6 @@ namespace shardnat::sim {
 namespace {
 
 Options ApplyEnvironment(Options options) {
-  if (std::getenv("SHARDNAT_TEST_WITHOUT_XDP") != nullptr) options.uses_xdp = false;
   if (const char* level = std::getenv("SHARDNAT_SIM_TRACE")) {
     options.trace_level = static_cast<TraceLevel>(ParseNumber<uint8_t>(level).value());
   }

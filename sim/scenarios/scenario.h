@@ -8,8 +8,7 @@
 namespace shardnat::sim {
 
 // A Simulation in a test. The destructor checks the replica invariants once more and fails the test
-// for each violation. Set SHARDNAT_SIM_TRACE to 1, 2 or 3 for a trace at that TraceLevel, and
-// SHARDNAT_TEST_WITHOUT_XDP to run a scenario without XDP whatever its options say.
+// for each violation. Set SHARDNAT_SIM_TRACE to 1, 2 or 3 for a trace at that TraceLevel.
 class Scenario : public Simulation {
  public:
   explicit Scenario(const Options& options = {});

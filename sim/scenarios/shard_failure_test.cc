@@ -15,9 +15,8 @@ constexpr Duration kMaxStall = 10ms;
 constexpr Duration kMaxConnectDelay = 500ms;
 
 enum class Failure : uint8_t { kMachineLoss, kProcessCrash, kProcessPause };
-using Parameters = std::tuple<Failure, bool /*uses_xdp*/>;
 
-class ShardFailureTest : public testing::TestWithParam<Parameters> {
+class ShardFailureTest : public testing::TestWithParam<Failure> {
  protected:
   ShardFailureTest() {
     for (int host = 0; host < 2; ++host) {
@@ -31,7 +30,7 @@ class ShardFailureTest : public testing::TestWithParam<Parameters> {
   }
 
   void FailShard(Node shard) {
-    switch (std::get<Failure>(GetParam())) {
+    switch (GetParam()) {
       case Failure::kMachineLoss:
         return sim_.cluster().CrashNode(shard);
       case Failure::kProcessCrash:
@@ -67,7 +66,7 @@ class ShardFailureTest : public testing::TestWithParam<Parameters> {
     sim_.RunFor(kMaxConnectDelay);
     // The fast path of a paused process answers probes for the heartbeat timeout.
     const Duration detection_delay =
-        std::get<Failure>(GetParam()) != Failure::kMachineLoss && std::get<bool>(GetParam())
+        GetParam() != Failure::kMachineLoss
             ? sim_.cluster().options().shard.link.shard_heartbeat.GetTimeout()
             : 0s;
     const int lost_syn_count = sim_.traffic().CountPacketsLostAtFailures();
@@ -99,21 +98,18 @@ class ShardFailureTest : public testing::TestWithParam<Parameters> {
     RecordProperty("connect_delay", FormatDuration(connect_delay));
   }
 
-  Scenario sim_{{.uses_xdp = std::get<bool>(GetParam())}};
+  Scenario sim_;
   std::vector<const Flow*> flows_;
 };
 
-std::string NameParameters(const testing::TestParamInfo<Parameters>& info) {
+std::string NameParameters(const testing::TestParamInfo<Failure>& info) {
   constexpr std::array kNames = {"MachineLoss", "ProcessCrash", "ProcessPause"};
-  return std::string(kNames.at(ToNumber(std::get<Failure>(info.param)))) +
-         (std::get<bool>(info.param) ? "WithXdp" : "WithoutXdp");
+  return kNames.at(ToNumber(info.param));
 }
 
 INSTANTIATE_TEST_SUITE_P(Failures, ShardFailureTest,
-                         testing::Combine(testing::Values(Failure::kMachineLoss,
-                                                          Failure::kProcessCrash,
-                                                          Failure::kProcessPause),
-                                          testing::Bool()),
+                         testing::Values(Failure::kMachineLoss, Failure::kProcessCrash,
+                                         Failure::kProcessPause),
                          NameParameters);
 
 TEST_P(ShardFailureTest, FailureOfTheOwnerLosesNoPacketAndFailsNoConnect) {

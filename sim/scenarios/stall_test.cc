@@ -33,19 +33,6 @@ TEST(StallTest, StalledWorkerStallsNoFlowAndLosesOnlyItsOwnSlice) {
   EXPECT_EQ(sim.GetOwner(SliceId{1}), kShardA);
 }
 
-// Worker 0 answers the probes, and worker 1 has the packets in its socket.
-TEST(StallTest, StalledWorkerWithoutXdpLosesNoPacket) {
-  Options options{.slices_per_shard = 2, .shard_worker_count = 2};
-  options.uses_xdp = false;
-  OwnershipScenario sim(options);
-  const Flow& flow = sim.ConnectFlow(sim.PlaceOnSlice({sim.GetVm()}, SliceId{1}));
-  sim.cluster().PauseNode(kShardA, PausePoint::kBetweenIterations, /*worker_index=*/1);
-  for (const Time end = sim.now() + 200ms; sim.now() < end; sim.RunFor(1ms)) {
-    sim.traffic().SendPacket(flow, Side::kServer);
-  }
-  EXPECT_LT(sim.GetMaxPacketDelay(0), kMaxStall);
-}
-
 TEST(StallTest, DataDoesNotWaitBehindAReplayedSynAck) {
   OwnershipScenario sim({.shard_count = 2});  // The new owner gets no buddy.
   const Flow& flow = sim.traffic().OpenFlow(sim.MakeFlowSpec());

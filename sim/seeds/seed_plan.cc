@@ -41,7 +41,6 @@ Options DrawOptions(Random& random, bool has_single_faults) {
 
 void DrawFastPathOptions(Random& random, SeedPlan& plan) {
   Options& options = plan.options;
-  options.uses_xdp = DrawBool(random, 0.75);
   if (DrawBool(random, 0.1)) options.fast_path_session_capacity = 16;
   if (!plan.has_single_faults && DrawBool(random, 0.2)) options.kernel_queue_length = 8;
 }
@@ -74,13 +73,12 @@ std::string ToString(const SeedPlan& plan) {
   const nat::Settings& nat = options.shard.slice.nat;
   return fmt::format(
       "{} {} faults; {} shards with {} workers and {} slices; {} routers; {} ports "
-      "per address; session cap {}; TCP timeout {}; clock drift {}; XDP {}",
+      "per address; session cap {}; TCP timeout {}; clock drift {}",
       plan.fault_count, plan.has_single_faults ? "single" : "overlapping", options.shard_count,
       options.shard_worker_count, options.slices_per_shard, options.router_count,
       nat.last_port - nat.first_port + 1,
       plan.session_cap ? std::to_string(*plan.session_cap) : "none",
-      FormatDuration(nat.timeouts.tcp_established), options.max_clock_drift,
-      options.uses_xdp ? "on" : "off");
+      FormatDuration(nat.timeouts.tcp_established), options.max_clock_drift);
 }
 
 }  // namespace shardnat::sim

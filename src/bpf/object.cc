@@ -138,17 +138,6 @@ absl::StatusOr<uint32_t> GetAttachedProgramId(const std::string& interface_name)
   return id;
 }
 
-absl::Status DetachProgram(const std::string& interface_name, std::string_view program_name) {
-  ASSIGN_OR_RETURN(const uint32_t id, GetAttachedProgramId(interface_name));
-  if (id == 0) return absl::OkStatus();
-  const os::FileDescriptor program(bpf_prog_get_fd_by_id(id));
-  const absl::StatusOr<bpf_prog_info> info = GetProgramInfo(program.Get());
-  if (info.ok() && program_name != info->name) return absl::OkStatus();
-  ASSIGN_OR_RETURN(const int index, FindInterfaceIndex(interface_name));
-  return CheckSystemCall(bpf_xdp_detach(index, /*flags=*/0, nullptr),
-                         "cannot detach the XDP program from {}", interface_name);
-}
-
 uint32_t GetPossibleCpuCount() {
   const int count = libbpf_num_possible_cpus();
   SHARDNAT_CHECK(count > 0);

@@ -65,10 +65,6 @@ class Object {
 // Returns 0 if the interface has no program.
 absl::StatusOr<uint32_t> GetAttachedProgramId(const std::string& interface_name);
 
-// Undoes Object::AttachTo() of any process, unless the interface's program is known to have a name
-// other than `program_name`. Reading a program's name needs CAP_SYS_ADMIN.
-absl::Status DetachProgram(const std::string& interface_name, std::string_view program_name);
-
 // The number of indexes that GetCpuIndex() can return in a program.
 uint32_t GetPossibleCpuCount();
 

@@ -54,7 +54,11 @@ void ReadLinkSettings(TomlReader& reader, wire::LinkSettings& link) {
 ClusterSettings ReadClusterSettings(TomlReader& reader) {
   ClusterSettings settings = {ReadNatSettings(reader), ReadReplicationSettings(reader)};
   ReadLinkSettings(reader, settings.link);
-  reader.Read("fast_path.xdp", settings.uses_xdp);
+  if (reader.HasKey("fast_path.xdp")) {
+    reader.CheckStatus("fast_path.xdp",
+                       MakeInvalidArgument("remove this key: shards and routers always use XDP, in "
+                                           "the kernel's generic mode if the driver has none"));
+  }
   settings.nat.tunnel_mtu = wire::GetTunnelMtu(settings.link.underlay_mtu);
   reader.CheckStatus("timing", CheckTimingRules(settings));
   return settings;

@@ -14,7 +14,6 @@ struct ClusterSettings {
   nat::Settings nat;
   replication::Settings replication;
   wire::LinkSettings link;
-  bool uses_xdp = true;  // Without it the workers handle every packet. Nodes may differ in it.
 };
 
 ClusterSettings ReadClusterSettings(TomlReader& reader);

@@ -69,8 +69,11 @@ TEST_F(NodeConfigTest, BgpFabricReplacesTheRouters) {
   EXPECT_THAT(LoadHost({"bgp.tunnel_prefix=100.65.0.0/24", no_routers}).status(),
               FailsWith("expected a /16"));
   EXPECT_THAT(LoadShard({bgp, no_routers}).status(), FailsWith("must equal bgp.tunnel_port"));
-  EXPECT_THAT(LoadShard({bgp, no_routers, "fast_path.xdp=false"}).status(),
-              FailsWith("must be true"));
+}
+
+TEST_F(NodeConfigTest, RemovedXdpSwitchIsRefusedWithItsReplacement) {
+  EXPECT_THAT(LoadShard({"fast_path.xdp=false"}).status(), FailsWith("generic mode"));
+  EXPECT_THAT(LoadHost({"fast_path.xdp=true"}).status(), FailsWith("remove this key"));
 }
 
 TEST_F(NodeConfigTest, RefusesSettingsThatWouldHaveNoEffect) {

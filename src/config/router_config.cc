@@ -15,7 +15,6 @@ absl::StatusOr<RouterConfig> LoadRouterConfig(const Source& source) {
   fabric.routers = ReadRouters(reader);
   const ClusterSettings cluster = ReadClusterSettings(reader);
   fabric.link = cluster.link;
-  config.uses_xdp = cluster.uses_xdp;
   reader.Read("hold_queue_bytes", fabric.hold_queue_bytes);
   reader.Read("route_retention", fabric.route_retention);
   reader.Read("fast_path.probe_interval", fabric.probe_interval);
@@ -32,9 +31,6 @@ absl::StatusOr<RouterConfig> LoadRouterConfig(const Source& source) {
     return MakeInvalidArgument("routers does not list this router, {}", config.node.name);
   }
   config.node.listen = self->endpoint;
-  if (config.uses_xdp && !config.uplink.network_namespace.empty()) {
-    return MakeInvalidArgument("uplink.network_namespace needs fast_path.xdp = false");
-  }
   RETURN_IF_ERROR(fabric::ValidateSettings(fabric));
   config.node.shared = ListSharedSettings(fabric);
   return config;

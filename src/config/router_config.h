@@ -9,7 +9,6 @@ namespace shardnat::config {
 struct RouterConfig {
   NodeSettings node;
   fabric::Settings fabric;
-  bool uses_xdp = true;
   DeviceLocation uplink;
   UplinkSettings uplink_route;
   // From the export or withdrawal of a prefix until upstream has applied it.

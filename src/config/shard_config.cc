@@ -55,8 +55,6 @@ void ReadFabricSettings(TomlReader& reader, ShardConfig& config) {
   reader.Read("bgp.route_propagation", core.replication.relay_period);
   if (!core.slice_addresses) {
     core.routers = ReadRouters(reader);
-  } else if (!config.uses_xdp) {
-    reader.CheckStatus("fast_path.xdp", MakeInvalidArgument("must be true with bgp.tunnel_prefix"));
   } else if (config.node.listen.port != core.slice_addresses->port) {
     reader.CheckStatus("listen", MakeInvalidArgument("the port must equal bgp.tunnel_port ({})",
                                                      core.slice_addresses->port));
@@ -114,7 +112,6 @@ absl::StatusOr<ShardConfig> LoadShardConfig(const Source& source) {
   core.link = cluster.link;
   core.replication = cluster.replication;
   core.slice.nat = cluster.nat;
-  config.uses_xdp = cluster.uses_xdp;
   ReadFabricSettings(reader, config);
   config.fast_path = ReadFastPathConfig(reader, core, config.prefix);
   core.blocked_destinations = ReadBlockedDestinations(reader, config);

@@ -14,7 +14,6 @@ namespace shardnat::config {
 struct ShardConfig {
   NodeSettings node;
   shard::ShardConfig core;
-  bool uses_xdp = true;
   fastpath::Config fast_path;
   UplinkSettings uplink;
   uint8_t bgp_kernel_table = 74;  // See server::SliceExporter.

@@ -9,8 +9,8 @@
 
 namespace shardnat::fabric {
 
-// The packets that the worker forwards itself: all of them without XDP, and otherwise the program's
-// exceptions and the replayed copies.
+// The packets that the worker forwards itself: the XDP program's exceptions and the replayed
+// copies.
 class PacketPath {
  public:
   // The references must outlive the path.

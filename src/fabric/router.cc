@@ -28,7 +28,6 @@ Router::Router(const Settings& settings, const TableSet& tables, Random random,
               .settings = settings.link},
              random.Fork(), sender, events, *this),
       stall_detector_(settings.link.max_packet_age),
-      overload_filter_(settings.link.max_packet_age),
       next_hops_(settings, tables, random.Fork(), output_, events),
       routes_(settings, tables, next_hops_),
       packet_path_(settings, tables, routes_, output_),
@@ -46,8 +45,8 @@ void Router::Receive(Time now, std::span<const Datagram> datagrams) {
       link_datagrams_.push_back(datagram);
     } else if (stall_detector_.IsInputStale(now)) {
       ++drops_["stale_packet"];
-    } else if (overload_filter_.TryAcceptDatagram(now, datagram)) {
-      packet_path_.ForwardDatagram(now, now - datagram.wait_time, datagram.source, datagram.bytes);
+    } else {
+      packet_path_.ForwardDatagram(now, now, datagram.source, datagram.bytes);
     }
   }
   links_.Receive(now, link_datagrams_);
@@ -67,7 +66,6 @@ void Router::ReceivePlainPackets(Time now, Time arrival_time, std::span<const By
     } else if (packet.bytes.size() > mtu && packet.HasDontFragment()) {
       RejectOversizePacket(now, packet, mtu);
     } else {
-      overload_filter_.RecordPlainPacket(now, packet);
       packet::ForEachFragment(packet, mtu, [&](Bytes part) {
         packet_path_.ForwardPlainPacket(now, arrival_time, part);
       });
@@ -90,7 +88,6 @@ void Router::RejectOversizePacket(Time now, const packet::PacketView& packet, si
 
 Time Router::Poll(Time now, InputState input_state) {
   links_.RunTimers(now, input_state);
-  overload_filter_.SetWorkerSaturated(links_.IsWorkerSaturated(now));
   const Time probe_time = next_hops_.Poll(now);
   if (next_hops_.TakeStateChange() || now >= route_update_time_) UpdateRoutes(now);
   packet_path_.QueueCopies(next_hops_.TakeReplays());
@@ -165,7 +162,6 @@ RouterStatus Router::GetStatus() const {
     if (state) status.map_version = std::max(status.map_version, state->map_version);
   }
   packet_path_.AddCounters(status.counters, status.drops);
-  overload_filter_.AddDropCounters(status.drops);
   return status;
 }
 

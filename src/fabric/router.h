@@ -6,7 +6,6 @@
 #include "absl/container/btree_map.h"
 #include "base/packet_sink.h"
 #include "base/rate_limiter.h"
-#include "fabric/overload_filter.h"
 #include "fabric/packet_path.h"
 #include "packet/packet_view.h"
 #include "tunnel/stall_detector.h"
@@ -50,10 +49,6 @@ class Router final : public NodeCore, private wire::LinkHandler {
   void ReceivePassedDatagram(Time now, Time arrival_time, Endpoint source, Bytes datagram) {
     packet_path_.ForwardDatagram(now, arrival_time, source, datagram);
   }
-  // The used fraction of the receive buffer of the tunnel's socket.
-  void SetBufferUtilization(double utilization) {
-    overload_filter_.SetBufferUtilization(utilization);
-  }
   // Also call it when Verdict::wakes_worker is set.
   Time Poll(Time now, InputState input_state) override;
 
@@ -95,7 +90,6 @@ class Router final : public NodeCore, private wire::LinkHandler {
   DatagramSender& sender_;
   wire::LinkSet links_;
   tunnel::StallDetector stall_detector_;
-  OverloadFilter overload_filter_;
   RateLimiter icmp_limiter_{kIcmpErrorsPerSecond};
   // By a hash of the source address.
   std::vector<RateLimiter> icmp_source_limiters_{kIcmpSourceBucketCount,

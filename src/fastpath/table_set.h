@@ -46,7 +46,7 @@ std::optional<Time> ToLatestTime(CoarseTime time, Time now);
 // A view of a shard's tables, in the kernel's memory or in an arena. Copies share the tables.
 class TableSet {
  public:
-  // Tables without XDP. `config` must be valid.
+  // Tables in `arena`, for the simulator and tests. `config` must be valid.
   static TableSet Allocate(const Config& config, Random& random, nat::Arena& arena);
 
   // Calls `visit(std::span<Entry>& table)` for each table, so that it can provide the memory.

@@ -1,8 +1,8 @@
 #pragma once
 
-// The fast path of a shard. This one header runs as the XDP program, in a worker without XDP, and
-// in the simulator. It translates the plain TCP and UDP packets of committed sessions, and
-// decides which other packets a worker gets.
+// The fast path of a shard. This one header runs as the XDP program, in a worker for the packets
+// that bypass that program, and in the simulator. It translates the plain TCP and UDP packets of
+// committed sessions, and decides which other packets a worker gets.
 
 #include "fastpath/copy_rules.h"
 #include "fastpath/ip_id.h"
@@ -152,7 +152,6 @@ class Translator {
     // The store is rare, so the CPUs keep sharing the entry's cache line.
     bool& has_delivery = match_.vm->has_delivery;
     if (!tunnel::LoadShared(has_delivery)) tunnel::StoreShared(has_delivery, true);
-    verdict_.source_port = tunnel::GetSourcePort(key.GetHash() >> 10);
     WriteDeliveryHeader(ip_header, end);
     return Counter::kInboundTranslated;
   }

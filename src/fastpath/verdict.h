@@ -18,7 +18,6 @@ struct Verdict {
   bool is_probe = false;     // The caller must get the outcome from AnswerProbe().
   bool has_event = false;    // The worker `worker_index` must get `event`.
   uint16_t packet_size = 0;  // Of a translated packet, without any padding after it.
-  uint16_t source_port = 0;  // For the delivery's datagram.
   Sender sender;             // Of a packet that is translated or passed to a worker.
   tunnel::HopHeader hop;     // Of the input, for CountDatagram().
   tunnel::AttachedHeader delivery;

@@ -160,11 +160,6 @@ int UdpSocket::GetBufferBytes() const {
          2;
 }
 
-double UdpSocket::GetReceiveBufferUtilization() const {
-  const auto values = ReadMemoryInfo(descriptor_.Get());
-  return static_cast<double>(values[SK_MEMINFO_RMEM_ALLOC]) / values[SK_MEMINFO_RCVBUF];
-}
-
 void UdpSocket::MeasureWaitTimes() const {
   SHARDNAT_CHECK(SetOption(descriptor_.Get(), SOL_SOCKET, SO_TIMESTAMPNS, 1) == 0);
 }

@@ -42,8 +42,6 @@ class UdpSocket {
 
   // The smaller of the two buffers that the kernel has granted, in the unit of `buffer_bytes`.
   int GetBufferBytes() const;
-  // The used fraction of the receive buffer. The kernel drops datagrams from about 1 on.
-  double GetReceiveBufferUtilization() const;
 
   // Makes a ReceiveBatch set Datagram::wait_time. The kernel then reads its clock for each packet
   // that the machine receives.
@@ -123,10 +121,6 @@ class UdpTransport final : public DatagramSender {
 
   // Opens the sockets for DatagramTrain::flow_port_index, on free ports of the primary address.
   absl::Status OpenFlowSockets();
-
-  void MeasureWaitTimes() const {
-    for (const UdpSocket& socket : sockets_) socket.MeasureWaitTimes();
-  }
 
   // Indexed by SocketIndex.
   std::span<const UdpSocket> GetSockets() const { return sockets_; }

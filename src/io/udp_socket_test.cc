@@ -79,19 +79,6 @@ TEST(UdpSocketTest, EachDatagramOfATrainHasItsWaitTime) {
   }
 }
 
-TEST(UdpSocketTest, ReceiveBufferUtilizationReachesOneAtTheFirstDrop) {
-  const UdpSocket receiver = UdpSocket::Open(kLoopback, /*buffer_bytes=*/65'536).value();
-  UdpSocket sender = UdpSocket::Open(kLoopback).value();
-  const DatagramTrain train = {receiver.GetLocalEndpoint(), SocketIndex::kPrimary, 1, AsBytes("a")};
-  EXPECT_EQ(receiver.GetReceiveBufferUtilization(), 0);
-  CounterMap drops;
-  for (int count = 0; count < 100'000 && drops["socket_receive_buffer_full"] == 0; ++count) {
-    sender.Send({&train, 1});
-    receiver.AddDropCounters(drops);
-  }
-  EXPECT_NEAR(receiver.GetReceiveBufferUtilization(), 1, 0.05);
-}
-
 TEST(UdpSocketTest, FailedTrainIsCountedAndDoesNotAffectOthers) {
   const UdpSocket receiver = UdpSocket::Open(kLoopback).value();
   UdpSocket sender = UdpSocket::Open(kLoopback).value();

@@ -13,11 +13,7 @@ constexpr size_t kMaxRouterRecordsPerRead = 256;
 absl::StatusOr<std::unique_ptr<RouterFastPath>> RouterFastPath::Load(
     const config::RouterConfig& config) {
   std::unique_ptr<RouterFastPath> path(new RouterFastPath(config));
-  if (config.uses_xdp) {
-    RETURN_IF_ERROR(path->LoadProgram(config));
-  } else {
-    path->tables_ = fabric::TableSet::Allocate(config.fabric, path->arena_);
-  }
+  RETURN_IF_ERROR(path->LoadProgram(config));
   return path;
 }
 
@@ -28,8 +24,11 @@ absl::Status RouterFastPath::LoadProgram(const config::RouterConfig& config) {
       GetWorkerEndpoint(config.node.listen, 0, SocketIndex::kSecondary)};
   ASSIGN_OR_RETURN(kernel_, fabric::KernelForwarder::Load(config.fabric, listener));
   tables_ = kernel_->tables();
-  ASSIGN_OR_RETURN(attachment_, bpf::Attachment::Create(kernel_->object(), underlay_name,
-                                                        config.uplink_route.interface));
+  // XDP cannot redirect from another namespace, so there the uplink device gets the replies.
+  const std::string uplink_name =
+      config.uplink.network_namespace.empty() ? config.uplink_route.interface : "";
+  ASSIGN_OR_RETURN(attachment_,
+                   bpf::Attachment::Create(kernel_->object(), underlay_name, uplink_name));
   next_hops_.emplace(kernel_->GetNextHopMapDescriptor(),
                      std::bind_front(&bpf::Attachment::FindOutput, attachment_.get()),
                      config.uplink_route.lookup_address);
@@ -38,7 +37,6 @@ absl::Status RouterFastPath::LoadProgram(const config::RouterConfig& config) {
 
 absl::Status RouterFastPath::ConnectWorker(Worker& worker, fabric::Router& core) {
   RETURN_IF_ERROR(uplink_filter_.AddTransport(worker.GetTransport()));
-  if (!kernel_) return absl::OkStatus();
   return worker.AddDatagramInput({.descriptor = kernel_->GetQueue().GetDescriptor(),
                                   .read_datagrams = [this, &core](Time) { return ReadQueue(core); },
                                   .add_drop_counters = [](CounterMap&) {}});
@@ -46,7 +44,6 @@ absl::Status RouterFastPath::ConnectWorker(Worker& worker, fabric::Router& core)
 
 absl::Status RouterFastPath::RefreshNextHops(const std::set<Ipv4Address>& addresses) {
   RETURN_IF_ERROR(uplink_filter_.Refresh());
-  if (!next_hops_) return absl::OkStatus();
   for (const Ipv4Address address : addresses) next_hops_->AddDestination(address);
   return next_hops_->Refresh();
 }

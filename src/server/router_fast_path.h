@@ -15,7 +15,7 @@
 
 namespace shardnat::server {
 
-// The tables of a routed router, and its XDP program unless that is turned off.
+// The tables of a routed router, and its XDP program.
 class RouterFastPath {
  public:
   static absl::StatusOr<std::unique_ptr<RouterFastPath>> Load(const config::RouterConfig& config);
@@ -25,20 +25,12 @@ class RouterFastPath {
   // Before the worker starts: passes the program's exceptions and wakeups to `core`.
   absl::Status ConnectWorker(Worker& worker, fabric::Router& core);
   // Replaces the program of any earlier process.
-  absl::Status AttachProgram() { return attachment_ ? attachment_->Attach() : absl::OkStatus(); }
-  // These four are those of bpf::Attachment, and do nothing without XDP.
-  void RestoreProgram() {
-    if (attachment_) attachment_->Restore();
-  }
-  absl::Status GetProgramStatus() const {
-    return attachment_ ? attachment_->GetStatus() : absl::OkStatus();
-  }
-  absl::Status GetRedirectStatus() const {
-    return attachment_ ? attachment_->GetRedirectStatus() : absl::OkStatus();
-  }
-  void AddDropCounters(CounterMap& total) const {
-    if (attachment_) attachment_->AddDropCounters(total);
-  }
+  absl::Status AttachProgram() { return attachment_->Attach(); }
+  // These four are those of bpf::Attachment.
+  void RestoreProgram() { attachment_->Restore(); }
+  absl::Status GetProgramStatus() const { return attachment_->GetStatus(); }
+  absl::Status GetRedirectStatus() const { return attachment_->GetRedirectStatus(); }
+  void AddDropCounters(CounterMap& total) const { attachment_->AddDropCounters(total); }
   // Call it periodically with the addresses of the shards. It also refreshes the UplinkFilter.
   absl::Status RefreshNextHops(const std::set<Ipv4Address>& addresses);
 
@@ -50,7 +42,6 @@ class RouterFastPath {
   InputState ReadQueue(fabric::Router& core) const;
 
   UplinkFilter uplink_filter_;
-  nat::Arena arena_;
   std::optional<fabric::KernelForwarder> kernel_;
   std::unique_ptr<bpf::Attachment> attachment_;
   std::optional<bpf::NextHopTable> next_hops_;

@@ -10,22 +10,6 @@
 #include "server/uplink_prober.h"
 
 namespace shardnat::server {
-namespace {
-
-// The program of an earlier process would take every frame, and forward it along outdated routes.
-absl::Status DetachEarlierProgram(const config::RouterConfig& config) {
-  absl::Status status;
-  // An address such as 127.0.0.2 has no interface, and so no program.
-  if (const auto name = io::FindInterfaceOfAddress(config.node.listen.address); name.ok()) {
-    status = fabric::KernelForwarder::DetachFrom(*name);
-  }
-  if (!config.uplink_route.interface.empty() && config.uplink.network_namespace.empty()) {
-    status.Update(fabric::KernelForwarder::DetachFrom(config.uplink_route.interface));
-  }
-  return status;
-}
-
-}  // namespace
 
 absl::StatusOr<std::unique_ptr<RouterServer>> RouterServer::Start(const config::Source& source) {
   ASSIGN_OR_RETURN(const config::RouterConfig config, config::LoadRouterConfig(source));
@@ -43,13 +27,6 @@ absl::Status RouterServer::StartRouter() {
   const config::RouterConfig& config = GetConfig();
   // The sockets come first, so that a second process cannot replace the running router's program.
   ASSIGN_OR_RETURN(Worker* const worker, AddWorker(kSocketsPerWorker));
-  if (!config.uses_xdp) {
-    worker->GetTransport().MeasureWaitTimes();
-    if (const absl::Status status = DetachEarlierProgram(config); !status.ok()) {
-      GetEventSink().ReportEvent(
-          {Event::Severity::kWarning, "xdp_program_remains", std::string(status.message())});
-    }
-  }
   ASSIGN_OR_RETURN(fast_path_, RouterFastPath::Load(config));
   const fabric::TableSet& tables = fast_path_->tables();
   if (!config.uplink.name.empty()) {
@@ -65,11 +42,6 @@ absl::Status RouterServer::StartRouter() {
   auto core = std::make_unique<fabric::Router>(config.fabric, tables, Random::CreateFromEntropy(),
                                                worker->GetSender(), GetEventSink(),
                                                uplink_ ? &uplink_->GetQueue() : nullptr);
-  if (!config.uses_xdp) {
-    worker->ObserveBufferUtilization(
-        SocketIndex::kSecondary,
-        std::bind_front(&fabric::Router::SetBufferUtilization, core.get()));
-  }
   RETURN_IF_ERROR(fast_path_->ConnectWorker(*worker, *core));
   RETURN_IF_ERROR(StartWorker(0, std::move(core)));
   if (uplink_) RETURN_IF_ERROR(StartUplinkProbes());

@@ -25,11 +25,7 @@ absl::StatusOr<std::unique_ptr<ShardFastPath>> ShardFastPath::Load(
         io::RawIpSocket::Open(config.node.socket_buffer_bytes, config.core.link.max_packet_age));
     path->uplinks_.push_back(std::move(uplink));
   }
-  if (config.uses_xdp) {
-    RETURN_IF_ERROR(path->LoadProgram(config));
-  } else {
-    path->tables_ = fastpath::TableSet::Allocate(config.fast_path, path->random_, path->arena_);
-  }
+  RETURN_IF_ERROR(path->LoadProgram(config));
   return path;
 }
 
@@ -59,12 +55,12 @@ absl::Status ShardFastPath::LoadProgram(const config::ShardConfig& config) {
 
 absl::Status ShardFastPath::Start(Incarnation incarnation) {
   tables_.shard().settings.incarnation_low_bits = static_cast<uint32_t>(incarnation);
-  return attachment_ ? attachment_->Attach() : absl::OkStatus();
+  return attachment_->Attach();
 }
 
 absl::Status ShardFastPath::RefreshNextHops() {
   absl::Status status = uplink_filter_.Refresh();
-  if (next_hops_) status.Update(next_hops_->Refresh());
+  status.Update(next_hops_->Refresh());
   return status;
 }
 
@@ -74,12 +70,6 @@ absl::Status ShardFastPath::ConnectWorker(Worker& worker, shard::ShardWorker& co
   io::RawIpSocket& uplink = uplinks_[index];
   worker.AddOutput({[&uplink] { uplink.FlushPackets(); },
                     [&uplink](CounterMap& total) { uplink.AddDropCounters(total); }});
-  if (!kernel_) {
-    worker.GetTransport().MeasureWaitTimes();
-    worker.ObserveBufferUtilization(
-        SocketIndex::kPrimary, std::bind_front(&shard::ShardWorker::SetBufferUtilization, &core));
-    return absl::OkStatus();
-  }
   return worker.AddDatagramInput(
       {.descriptor = kernel_->GetQueue(index).GetDescriptor(),
        .read_datagrams = [this, index, &core](Time& now) { return ReadQueue(now, index, core); },

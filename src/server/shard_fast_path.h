@@ -15,8 +15,7 @@
 
 namespace shardnat::server {
 
-// A shard's fast path: its tables, its XDP program unless that is off, and each worker's uplink
-// socket.
+// A shard's fast path: its tables, its XDP program and each worker's uplink socket.
 class ShardFastPath {
  public:
   // Leaves the interface alone, so that a previous process's program keeps translating.
@@ -26,32 +25,20 @@ class ShardFastPath {
   absl::Status Start(Incarnation incarnation);
   shard::DataPathServices GetServices(int worker_index) {
     // Until a host has a next hop, all its deliveries need room in the worker's queue.
-    const auto add_host = [this](Ipv4Address address) {
-      if (next_hops_) next_hops_->AddDestination(address);
-    };
+    const auto add_host = [this](Ipv4Address address) { next_hops_->AddDestination(address); };
     return {tables_, &uplinks_[worker_index], add_host};
   }
   // Before the worker starts. `core` must have this object's services.
   absl::Status ConnectWorker(Worker& worker, shard::ShardWorker& core);
   // Call it periodically, on one thread. It also refreshes the UplinkFilter.
   absl::Status RefreshNextHops();
-  // These four are those of bpf::Attachment, and do nothing without XDP.
-  void RestoreProgram() {
-    if (attachment_) attachment_->Restore();
-  }
-  absl::Status GetProgramStatus() const {
-    return attachment_ ? attachment_->GetStatus() : absl::OkStatus();
-  }
-  absl::Status GetRedirectStatus() const {
-    return attachment_ ? attachment_->GetRedirectStatus() : absl::OkStatus();
-  }
-  void AddDropCounters(CounterMap& total) const {
-    if (attachment_) attachment_->AddDropCounters(total);
-  }
+  // These four are those of bpf::Attachment.
+  void RestoreProgram() { attachment_->Restore(); }
+  absl::Status GetProgramStatus() const { return attachment_->GetStatus(); }
+  absl::Status GetRedirectStatus() const { return attachment_->GetRedirectStatus(); }
+  void AddDropCounters(CounterMap& total) const { attachment_->AddDropCounters(total); }
   // See bpf::NextHopTable::GetInternetStatus().
-  absl::Status GetInternetStatus() const {
-    return next_hops_ ? next_hops_->GetInternetStatus() : absl::OkStatus();
-  }
+  absl::Status GetInternetStatus() const { return next_hops_->GetInternetStatus(); }
 
  private:
   explicit ShardFastPath(const config::ShardConfig& config)
@@ -63,7 +50,6 @@ class ShardFastPath {
 
   UplinkFilter uplink_filter_;
   Random random_ = Random::CreateFromEntropy();
-  nat::Arena arena_;  // Has the tables without XDP.
   Ipv4Address address_;
   std::optional<fastpath::KernelFastPath> kernel_;
   std::unique_ptr<bpf::Attachment> attachment_;

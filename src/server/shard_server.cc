@@ -53,14 +53,6 @@ shard::ShardConfig BlockAddresses(shard::ShardConfig config,
   return config;
 }
 
-// The program of an earlier process would take every tunnel datagram.
-absl::Status DetachEarlierProgram(Ipv4Address listen_address) {
-  const absl::StatusOr<std::string> interface_name = io::FindInterfaceOfAddress(listen_address);
-  // An address such as 127.0.0.2 has no interface, and so no program.
-  return interface_name.ok() ? fastpath::KernelFastPath::DetachFrom(*interface_name)
-                             : absl::OkStatus();
-}
-
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<ShardServer>> ShardServer::Start(const config::Source& source) {
@@ -79,9 +71,7 @@ absl::Status ShardServer::StartWorkers() {
   const config::ShardConfig& config = GetConfig();
   // Binding comes first: a second copy of a running shard must fail before it deposes the first.
   for (int index = 0; index < config.node.worker_count; ++index) {
-    ASSIGN_OR_RETURN(Worker* const worker, AddWorker(kSocketsPerWorker));
-    // For the probes of hosts. Only XDP varies the source ports of deliveries.
-    if (config.uses_xdp) RETURN_IF_ERROR(worker->GetTransport().OpenFlowSockets());
+    RETURN_IF_ERROR(AddWorker(kSocketsPerWorker).status());
   }
   ASSIGN_OR_RETURN(flow_log_, flowlog::FlowLog::Start(config.flow_log, config.core.id,
                                                       GetWorkerCount(), GetEventSink()));
@@ -99,13 +89,6 @@ absl::Status ShardServer::StartWorkers() {
         {Event::Severity::kWarning, "timing_adapted", "running with " + adapted_timing_});
   }
   RETURN_IF_ERROR(fast_path_->Start(incarnation_));
-  if (!config.uses_xdp) {
-    if (const absl::Status status = DetachEarlierProgram(config.node.listen.address);
-        !status.ok()) {
-      GetEventSink().ReportEvent(
-          {Event::Severity::kWarning, "xdp_program_remains", std::string(status.message())});
-    }
-  }
   if (config.core.slice_addresses) {
     ASSIGN_OR_RETURN(slice_exporter_, SliceExporter::Start(config, GetEventSink()));
   }

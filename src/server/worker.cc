@@ -68,11 +68,6 @@ void Worker::AddDropCounters(CounterMap& total) {
   for (const io::TunDevice* device : devices_) device->AddDropCounters(total);
 }
 
-void Worker::ObserveBufferUtilization(SocketIndex socket, std::function<void(double)> observer) {
-  observed_socket_ = &transport_->GetSockets()[ToNumber(socket)];
-  utilization_observer_ = std::move(observer);
-}
-
 absl::Status Worker::Start(NodeCore& core, const config::ProcessSettings& settings) {
   core_ = &core;
   loop_->SetBatchInterval(settings.batch_interval);
@@ -107,10 +102,6 @@ void Worker::Receive(Time now, std::span<const Datagram> datagrams) {
 
 Time Worker::Poll(Time now, InputState input_state) {
   const Time start_time = now;
-  if (observed_socket_ != nullptr) {
-    utilization_observer_(
-        input_state == InputState::kDrained ? 0 : observed_socket_->GetReceiveBufferUtilization());
-  }
   Time next_poll_time = kNever;
   for (const DatagramInput& input : datagram_inputs_) {
     if (!input.get_next_read_time) continue;

@@ -56,8 +56,6 @@ class Worker final : private NodeCore {
   absl::Status AddDatagramInput(const DatagramInput& input);
   void AddOutput(Output output) { outputs_.push_back(std::move(output)); }
   void AddDropCounters(CounterMap& total);
-  // `observer` gets the used fraction of the receive buffer of `socket` before each poll.
-  void ObserveBufferUtilization(SocketIndex socket, std::function<void(double)> observer);
 
   // `core` must stay valid until Stop().
   absl::Status Start(NodeCore& core, const config::ProcessSettings& settings);
@@ -80,8 +78,6 @@ class Worker final : private NodeCore {
   std::vector<io::TunDevice*> devices_;
   std::vector<DatagramInput> datagram_inputs_;
   std::vector<Output> outputs_;
-  const io::UdpSocket* observed_socket_ = nullptr;
-  std::function<void(double)> utilization_observer_;
   CounterMap removed_device_drops_;
   std::thread thread_;
 };

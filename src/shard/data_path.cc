@@ -73,7 +73,6 @@ void DataPath::ReceiveDatagram(Time now, const Datagram& datagram) {
                                               datagram.bytes.data() + datagram.bytes.size())) {
     return drops_.Add(ShardDrop::kUnauthenticDatagram);
   }
-  tunnel::AddWaitTimeToAge(datagram);
   const fastpath::Verdict verdict =
       native_path_.ProcessDatagram(now, datagram.bytes, /*is_output_buffered=*/true);
   last_arrival_time_ = now;

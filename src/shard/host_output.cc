@@ -24,11 +24,6 @@ struct PathProbe {
 
 // One probe in this many is as large as a delivery, so that a path with too small an MTU is lossy.
 constexpr uint64_t kLargeProbePeriod = 4;
-// At least one direct probe in this many leaves from the worker's own port.
-constexpr int kWorkerPortProbePeriod = 3;
-// After this many probes without an echo on any path, the last of which also tried relays, the
-// probes return to the worker's port: the host may now run 0.5.0, which answers to the source port.
-constexpr int kMaxSilentProbeCount = 3;
 
 void AppendBytes(Bytes bytes, tunnel::Buffer& buffer) {
   buffer.insert(buffer.end(), bytes.begin(), bytes.end());
@@ -55,8 +50,7 @@ void HostOutput::SendToHost(Time now, const fastpath::VmLocation& vm, MessageTyp
 }
 
 void HostOutput::SendOnPath(Time now, const fastpath::VmLocation& vm, MessageType type, Bytes body,
-                            const HopHeader& hop, std::optional<ShardId> relay,
-                            std::optional<uint8_t> flow_port_index) {
+                            const HopHeader& hop, std::optional<ShardId> relay) {
   AttachedHeader header{hop, vm.attachment, MakeStamp(shard_, fastpath::ToNanoseconds(now))};
   header.stamp.message_type = type;
   const std::optional<Endpoint> relay_endpoint =
@@ -68,7 +62,7 @@ void HostOutput::SendOnPath(Time now, const fastpath::VmLocation& vm, MessageTyp
     if (relay_endpoint) AppendBytes(wire::EncodeRecord(vm.inside_address), buffer);
   };
   batch_.AddDatagram(relay_endpoint.value_or(vm.attachment.GetHostEndpoint()),
-                     SocketIndex::kPrimary, append_datagram, flow_port_index);
+                     SocketIndex::kPrimary, append_datagram);
 }
 
 void HostOutput::RelayToHost(const AttachedHeader& header, Bytes body) {
@@ -88,12 +82,6 @@ void HostOutput::HandleEcho(Time now, AttachedHeader header, Bytes body) {
              fastpath::ToNanoseconds(now) - probe->send_time_ns <= settings.max_packet_age_ns) {
     const Endpoint host = header.attachment.GetHostEndpoint();
     const bool is_direct = probe->relay == probe->origin;
-    if (const auto entry = last_direct_probes_.find(host); entry != last_direct_probes_.end()) {
-      DirectProbe& direct = entry->second;
-      direct.has_direct_echo |= is_direct;
-      direct.silent_probe_count = 0;
-      if (is_direct || header.hop.round == 0) direct.echo_port = header.hop.round;
-    }
     monitor_.HandleEcho(now, host, is_direct ? std::nullopt : std::optional(probe->relay));
   }
 }
@@ -108,10 +96,7 @@ void HostOutput::Poll(Time now) {
 
 bool HostOutput::SendProbe(Time now, Endpoint host, VmId vm, std::optional<ShardId> relay) {
   const fastpath::VmLocation location = vms_.Locate(vm);
-  if (!location.is_known || location.attachment.GetHostEndpoint() != host) {
-    last_direct_probes_.erase(host);
-    return false;
-  }
+  if (!location.is_known || location.attachment.GetHostEndpoint() != host) return false;
   const fastpath::Settings& settings = shard_.settings;
   const PathProbe probe{fastpath::ToNanoseconds(now), settings.incarnation_low_bits, settings.shard,
                         relay.value_or(settings.shard)};
@@ -122,27 +107,8 @@ bool HostOutput::SendProbe(Time now, Endpoint host, VmId vm, std::optional<Shard
     body.resize(settings.tunnel_mtu - sizeof(Ipv4Address));
   }
   // The echo keeps the slice, which only selects the worker.
-  HopHeader hop{.slice = static_cast<SliceId>(worker_index_)};
-  std::optional<uint8_t> flow_port_index;
-  if (!relay) {
-    // The worker's deliveries take the ECMP path of its own port, and XDP's take all paths. Flow
-    // ports sample those, and each is kept until it works. Nothing reads their sockets.
-    DirectProbe& direct = last_direct_probes_[host];
-    if (std::exchange(direct.has_direct_echo, false)) {
-      if (direct.flow_probe_count > 0)
-        direct.flow_port_index = (direct.flow_port_index + 1) % DatagramTrain::kFlowPortCount;
-      direct.flow_probe_count = (direct.flow_probe_count + 1) % kWorkerPortProbePeriod;
-    }
-    if (direct.echo_port == 0 ||
-        (direct.flow_probe_count > 0 && ++direct.silent_probe_count > kMaxSilentProbeCount)) {
-      direct.flow_probe_count = 0;
-    }
-    if (direct.flow_probe_count > 0) {
-      hop.round = direct.echo_port;
-      flow_port_index = direct.flow_port_index;
-    }
-  }
-  SendOnPath(now, location, MessageType::kPathProbe, body, hop, relay, flow_port_index);
+  SendOnPath(now, location, MessageType::kPathProbe, body,
+             {.slice = static_cast<SliceId>(worker_index_)}, relay);
   return true;
 }
 

@@ -15,6 +15,9 @@ namespace shardnat::shard {
 // Sends one worker's datagrams to hosts, on the paths that its HostMonitor selects, and is the
 // relay for other shards. A datagram travels to a relay unchanged, but followed by the VM's inside
 // address, from which the relay derives its key.
+//
+// All of them, and the XDP program's deliveries, leave from the worker's own port. So they take the
+// one ECMP path to the host that the probes test. See journal/delivery-paths.md.
 class HostOutput final : private HostMonitor::Handler {
  public:
   // Returns the newest known registration of a shard, or null.
@@ -43,21 +46,12 @@ class HostOutput final : private HostMonitor::Handler {
   const HostMonitor& monitor() const { return monitor_; }
 
  private:
-  struct DirectProbe {
-    int flow_probe_count = 0;  // Since the last probe from the worker's own port.
-    uint8_t flow_port_index = 0;
-    bool has_direct_echo = false;
-    uint16_t echo_port = 0;      // The port that the host's echoes name, or 0.
-    int silent_probe_count = 0;  // From flow ports, since the last echo on any path.
-  };
-
   bool SendProbe(Time now, Endpoint host, VmId vm, std::optional<ShardId> relay) override;
   std::optional<ShardId> FindNextRelay(ShardId previous) const override;
   void HandleRelayChange(Endpoint host, std::optional<ShardId> relay) override;
 
   void SendOnPath(Time now, const fastpath::VmLocation& vm, tunnel::MessageType type, Bytes body,
-                  const tunnel::HopHeader& hop, std::optional<ShardId> relay,
-                  std::optional<uint8_t> flow_port_index = std::nullopt);
+                  const tunnel::HopHeader& hop, std::optional<ShardId> relay);
   // The socket of the worker of `shard` to which XDP passes a datagram with `hop`.
   std::optional<Endpoint> FindShardEndpoint(ShardId shard, const tunnel::HopHeader& hop) const;
   void ForwardDatagram(Endpoint destination, const tunnel::AttachedHeader& header, Bytes body);
@@ -72,7 +66,6 @@ class HostOutput final : private HostMonitor::Handler {
   store::RecordTable<store::ShardIntent> intents_;
   std::function<bool()> is_isolated_ = [] { return false; };
   HostMonitor monitor_;
-  absl::flat_hash_map<Endpoint, DirectProbe> last_direct_probes_;
   bool has_relayed_hosts_ = false;
 };
 

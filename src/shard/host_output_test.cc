@@ -19,23 +19,11 @@ class HostOutputTest : public testing::Test {
         flow_.GetLocation().key, body, datagram);
     return datagram;
   }
-  Buffer BuildEchoOfLastProbe(ShardId relay = {}) const {
+  Buffer BuildEchoOfLastProbe() const {
     const Buffer& probe = worker_.sent_datagrams.back().second;
     Buffer body(probe.begin() + sizeof(AttachedHeader) - sizeof(Ipv4Address), probe.end());
     Store32(body.data(), flow_.binding.inside_address.value);
-    constexpr size_t kRelayOffset = sizeof(Ipv4Address) + 14;
-    StoreUnaligned(&body[kRelayOffset], relay);
     return BuildDatagram(tunnel::Type::kHostMessage, tunnel::MessageType::kPathEcho, body);
-  }
-  // Returns the flow port index of the next probe, or nothing for the worker's own port.
-  std::optional<uint8_t> WaitForProbe(bool is_last_probe_answered) {
-    if (is_last_probe_answered) {
-      Buffer echo = BuildEchoOfLastProbe();
-      StoreUnaligned(&echo[offsetof(tunnel::HopHeader, round)], tunnel::Round{7400});
-      worker_.ReceiveDatagram(echo);
-    }
-    worker_.RunFor(1s);
-    return worker_.last_flow_port_index;
   }
   bool IsHostSilent() const {
     ShardStatus status;
@@ -79,53 +67,6 @@ TEST_F(HostOutputTest, CapturedEchoDoesNotReviveASilentHost) {
   EXPECT_TRUE(IsHostSilent());
   worker_.ReceiveDatagram(new_echo);
   EXPECT_FALSE(IsHostSilent());
-}
-
-TEST_F(HostOutputTest, ProbeNamesAnEchoPortOnlyIfTheLastEchoDid) {
-  worker_.WriteVmRecord(flow_);
-  worker_.RunFor(1s);
-  for (const tunnel::Round port : {0, 7400, 0}) {  // 0.5.0 sends 0.
-    Buffer echo = BuildEchoOfLastProbe();
-    StoreUnaligned(&echo[offsetof(tunnel::HopHeader, round)], port);
-    worker_.ReceiveDatagram(echo);
-    worker_.RunFor(1s);
-    ASSERT_EQ(worker_.sent_datagrams.size(), 1);
-    EXPECT_EQ(LoadUnaligned<tunnel::HopHeader>(worker_.sent_datagrams[0].second.data()).round,
-              port);
-  }
-}
-
-TEST_F(HostOutputTest, EveryThirdProbeUsesTheWorkersPort) {
-  worker_.WriteVmRecord(flow_);
-  EXPECT_EQ(WaitForProbe(false), std::nullopt);
-  for (int index = 0; index <= DatagramTrain::kFlowPortCount; index += 2) {
-    ASSERT_EQ(WaitForProbe(true), index % DatagramTrain::kFlowPortCount);
-    ASSERT_EQ(WaitForProbe(true), index % DatagramTrain::kFlowPortCount + 1);
-    ASSERT_EQ(WaitForProbe(true), std::nullopt);
-  }
-}
-
-TEST_F(HostOutputTest, FlowPortIsProbedUntilItsProbeIsAnswered) {
-  worker_.WriteVmRecord(flow_);
-  WaitForProbe(false);
-  const std::optional<uint8_t> flow_port_index = WaitForProbe(true);
-  ASSERT_NE(flow_port_index, std::nullopt);
-  for (int count = 0; count < 3; ++count) {
-    EXPECT_EQ(WaitForProbe(false), flow_port_index);
-    EXPECT_EQ(WaitForProbe(false), flow_port_index);
-    EXPECT_EQ(WaitForProbe(false), std::nullopt);  // For a host that now runs 0.5.0.
-    EXPECT_EQ(WaitForProbe(true), flow_port_index);
-  }
-}
-
-TEST_F(HostOutputTest, RelayedEchoThatNamesNoPortEndsTheUseOfFlowPorts) {
-  worker_.WriteVmRecord(flow_);
-  WaitForProbe(false);
-  ASSERT_NE(WaitForProbe(true), std::nullopt);
-  worker_.ReceiveDatagram(BuildEchoOfLastProbe(ShardId{1}));  // As 0.5.0 sends it.
-  worker_.RunFor(1s);
-  const Buffer& direct_probe = worker_.sent_datagrams.at(0).second;
-  EXPECT_EQ(LoadUnaligned<tunnel::HopHeader>(direct_probe.data()).round, 0);
 }
 
 }  // namespace

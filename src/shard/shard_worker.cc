@@ -32,8 +32,7 @@ void ShardWorker::Receive(Time now, std::span<const Datagram> datagrams) {
   context_.now = now;
   for (const Datagram& datagram : datagrams) {
     if (!datagram.bytes.empty() && datagram.bytes.front() == tunnel::kVersion) {
-      if (overload_filter_.TryAcceptDatagram(now, datagram))
-        context_.data_path.ReceiveDatagram(now, datagram);
+      context_.data_path.ReceiveDatagram(now, datagram);
     } else {
       context_.links.Receive(now, {&datagram, 1});
     }
@@ -297,7 +296,6 @@ Time ShardWorker::Poll(Time now, InputState input_state) {
   const bool is_saturated = context_.links.IsWorkerSaturated(now);
   if (is_saturated) context_.outages.RecordOutage(now);
   context_.data_path.hosts().monitor().SetWorkerSaturated(is_saturated);
-  overload_filter_.SetWorkerSaturated(is_saturated);
 
   Time deadline = context_.data_path.detaches().Poll(now, [&](VmId vm) {
     for (const auto& [id, slice] : slices_) slice->slice().HandleDetach(vm);
@@ -334,7 +332,6 @@ ShardStatus ShardWorker::GetStatus(Time now) const {
   // Every reason is listed, also on a worker that has had no slice.
   Counters<slice::Refusal>().AddTo(status.refusals);
   context_.drops.AddTo(status.drops);
-  overload_filter_.AddDropCounters(status.drops);
   context_.counters.AddTo(status.counters);
   context_.data_path.AddToStatus(status);
   context_.replicas.counters.AddTo(status.counters);

@@ -4,7 +4,6 @@
 
 #include "absl/container/btree_map.h"
 #include "base/node_core.h"
-#include "fabric/overload_filter.h"
 #include "shard/hosted_slice.h"
 #include "shard/store_repairer.h"
 #include "shard/tenant_exchange.h"
@@ -35,10 +34,6 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler, private Da
   void HandleUplinkChange(const UplinkMonitor& monitor) {
     context_.data_path.SetUplinkStatus(monitor.status());
     context_.uplink_report = monitor.GetReport();
-  }
-  // The used fraction of the receive buffer of the tunnel's socket.
-  void SetBufferUtilization(double utilization) {
-    overload_filter_.SetBufferUtilization(utilization);
   }
 
   Time Poll(Time now, InputState input_state) override;
@@ -86,7 +81,6 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler, private Da
   WorkerContext context_;
   StoreRepairer store_repairer_;
   TenantExchange tenant_exchange_;
-  fabric::OverloadFilter overload_filter_{context_.config.link.max_packet_age};
   SliceTable slices_;
   std::vector<HostedSlice*> slices_by_id_;  // Spares each packet a search of `slices_`.
   absl::btree_map<SliceId, store::SliceRecord> removed_slice_records_;

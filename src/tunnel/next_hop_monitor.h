@@ -106,7 +106,7 @@ class NextHopMonitor {
     Time start_time;
     Time probe_time;
     uint16_t datagram_count = 0;
-    // Without XDP these may only be waiting in a socket, until the workers have finished the round.
+    // If the next hop has lost its XDP program, these may only be waiting in a worker's socket.
     uint16_t missing_count = 0;
     // The classes that may need a replay: all, until the round has arrived in full, and then those
     // that the next hop's worker has not finished.

@@ -53,11 +53,12 @@ def test_flows_resume_during_a_one_way_cut(cluster, traffic, peers, kind, avoide
 
 def test_flows_resume_while_an_ecmp_path_to_a_host_is_cut(cluster, traffic):
     open_flows(cluster, traffic)
-    # The path of the workers' own ports stays intact.
-    match = f"ip saddr {cluster.describe_node(SHARD)['address']} udp sport > 10000"
+    # Each source port is a path. The first datagram selects the one that is cut.
+    match = f"ip saddr {cluster.describe_node(SHARD)['address']}"
     cluster.run_in("host-0", "nft", f"""add table ip fault
+        add set ip fault ports {{ type inet_service; flags dynamic; size 1; }}
         add chain ip fault input {{ type filter hook input priority 0; }}
-        add rule ip fault input {match} jhash udp sport mod 4 seed 1 != 0 drop""")
+        add rule ip fault input {match} update @ports {{ udp sport }} drop""")
     wait_for_problem(cluster, "shard_hosts_relayed")
     traffic.audit_flows()
     print(f"longest gap: {traffic.get_max_gap_s():.3f} s")

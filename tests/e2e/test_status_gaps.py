@@ -6,7 +6,7 @@ import socket
 import pytest
 
 from harness.admin import read_admin_token, send_admin_request
-from harness.cluster import SERVER_ADDRESS, XDP_OPTIONS, run_command
+from harness.cluster import SERVER_ADDRESS, run_command
 from harness.dashboard import open_page
 from harness.waiting import wait_until
 from test_etcd_faults import run_etcdctl
@@ -194,7 +194,6 @@ def test_vm_without_a_device_fails_the_check(start_cluster, cleanup):
     assert cluster.run("status", "--check", check=False).returncode == 1
 
 
-@pytest.mark.skipif(bool(XDP_OPTIONS), reason="the BGP fabric requires XDP")
 def test_cluster_is_unhealthy_while_new_routes_propagate(start_cluster):
     cluster = start_cluster(shards=3, hosts=1, tenants=1, fabric="bgp")
     cluster.stop_node("shard-0")

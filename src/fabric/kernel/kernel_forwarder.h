@@ -16,10 +16,6 @@ class KernelForwarder {
  public:
   // `settings` must be valid.
   static absl::StatusOr<KernelForwarder> Load(const Settings& settings, const Listener& listener);
-  // Removes the program that an earlier process has left on the interface, if there is one.
-  static absl::Status DetachFrom(const std::string& interface_name) {
-    return bpf::DetachProgram(interface_name, "shardnat_router");
-  }
 
   const bpf::Object& object() const { return *object_; }
   const TableSet& tables() const { return tables_; }

@@ -129,7 +129,9 @@ class FrameFinisher {
     uint8_t* begin = frame_.GetBegin();
     if (begin + kPacketOffset + kTransportOffset > frame_.GetEnd()) return XDP_ABORTED;
     const Endpoint host = verdict_.delivery.attachment.GetHostEndpoint();
-    bpf::WriteUdpHeaders(begin, {listener_.address, verdict_.source_port}, host,
+    // The worker's own port selects the ECMP path that its probes of the host take.
+    const uint16_t port = listener_.GetWorkerPort(verdict_.worker_index);
+    bpf::WriteUdpHeaders(begin, {listener_.address, port}, host,
                          sizeof(tunnel::AttachedHeader) + verdict_.packet_size);
     StoreUnaligned(begin + kDatagramOffset, verdict_.delivery);
     // The host's kernel merges only datagrams that have a checksum (GRO).

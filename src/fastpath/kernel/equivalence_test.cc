@@ -136,7 +136,7 @@ class EquivalenceTest : public os::NetworkNamespaceFixture,
     hop.packet_class = random_.DrawBelow(tunnel::kPacketClassCount);
     StoreUnaligned(input.bytes.data(), hop);
     CorruptHeaders(input.bytes, is_outbound ? sizeof(tunnel::AttachedHeader) : sizeof(hop));
-    // Without XDP the caller of the fast path checks the source.
+    // Outside the kernel, the fast path's caller checks the source.
     const bool is_forged = kernel_->tables().shard().routers.IsForgedInbound(
         kTestRouterEndpoint.address, input.bytes.data(), input.bytes.data() + input.bytes.size());
     if (is_forged) StoreUnaligned(input.bytes.data(), hop);
@@ -210,9 +210,11 @@ class EquivalenceTest : public os::NetworkNamespaceFixture,
         delivery.insert(delivery.end(), translated.begin(), translated.end());
         // The checksum of a delivery is derived from that of its TCP segment.
         const bool is_tcp = packet::ParsePacket(translated).kind == packet::PacketKind::kTcp;
-        ExpectDatagram(result.frame, {kTestShardEndpoint.address, verdict.source_port},
-                       verdict.delivery.attachment.GetHostEndpoint(), delivery,
-                       !is_tcp || packet::HasValidChecksums(translated));
+        ExpectDatagram(
+            result.frame,
+            GetWorkerEndpoint(kTestShardEndpoint, verdict.worker_index, SocketIndex::kPrimary),
+            verdict.delivery.attachment.GetHostEndpoint(), delivery,
+            !is_tcp || packet::HasValidChecksums(translated));
       }
     } else {
       EXPECT_EQ(result.action, verdict.outcome == Counter::kPassedToKernel ? XDP_PASS : XDP_DROP);

@@ -19,10 +19,6 @@ class KernelFastPath {
   // `config` must be valid. Each worker gets a queue of `queue_byte_count`, a power of two.
   static absl::StatusOr<KernelFastPath> Load(const Config& config, const Listener& listener,
                                              uint32_t queue_byte_count, Random& random);
-  // Removes the program that an earlier process has left on the interface, if there is one.
-  static absl::Status DetachFrom(const std::string& interface_name) {
-    return bpf::DetachProgram(interface_name, "shardnat_shard");
-  }
 
   const bpf::Object& object() const { return *object_; }
   const TableSet& tables() const { return tables_; }

@@ -15,6 +15,8 @@ struct alignas(uint64_t) Listener {
   uint16_t first_port = 0;
   uint16_t port_count = 0;
 
+  // That of SocketIndex::kPrimary.
+  uint16_t GetWorkerPort(uint32_t worker_index) const { return first_port + 2 * worker_index; }
   bool Accepts(Endpoint destination) const {
     return (destination.address == address ||
             destination.address.value - first_slice_address.value < slice_address_count) &&

@@ -72,7 +72,6 @@ class TestDataPath final : private DataPath::Handler,
   std::vector<StoredInput> slice_inputs;
   std::vector<tunnel::Buffer> uplink_packets;
   std::vector<std::pair<Endpoint, tunnel::Buffer>> sent_datagrams;  // With their destinations.
-  std::optional<uint8_t> last_flow_port_index;
 
  private:
   void HandleInput(const SliceInput& input) override { slice_inputs.emplace_back(input); }
@@ -91,7 +90,6 @@ class TestDataPath final : private DataPath::Handler,
     for (const DatagramTrain& train : trains) {
       sent_datagrams.emplace_back(train.destination,
                                   tunnel::Buffer(train.bytes.begin(), train.bytes.end()));
-      last_flow_port_index = train.flow_port_index;
     }
   }
 

@@ -14,7 +14,6 @@ from harness.waiting import wait_until
 REPOSITORY = Path(__file__).resolve().parents[3]
 BINARY = Path(os.environ.get("SHARDNAT_BINARY", REPOSITORY / "build/release/bin/shardnat"))
 SERVER_ADDRESS = "203.0.113.10"
-XDP_OPTIONS: list[str] = []
 # The kernel zeroes a BPF array without preemption. At the default sizes that can block a virtual
 # CPU for over 1 s whenever a node starts, and with it the other nodes and the clients of the test.
 SMALL_TABLE_SETTINGS = {"fast_path.session_capacity": 65536, "fast_path.vm_capacity": 16384,
