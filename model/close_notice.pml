@@ -32,19 +32,14 @@
 #define NUMBER_HAS_MOVE_COUNTER 10
 #define NO_NOTICE_AFTER_MOVE    11 /* The previous host sends none. */
 #define IMPORT_REPLACES_NOTHING 12
-#define IMPORT_CLEARS_FLAG      13 /* An imported entry has a new number, but the same connection. */
+#define RENUMBERING_CLEARS_FLAG 13 /* A moved entry's SYN has a new number, but its old connection. */
 
 #ifndef OMITTED_RULE
 #define OMITTED_RULE 0
 #endif
 #define RULE(name) (OMITTED_RULE != name)
 
-/* The loss and the move each add one entry, and so does an import that replaces one. */
-#if RULE(IMPORT_REPLACES_NOTHING)
-#define ENTRY_COUNT (CONNECTION_COUNT + 2)
-#else
-#define ENTRY_COUNT (CONNECTION_COUNT + 3)
-#endif
+#define ENTRY_COUNT (CONNECTION_COUNT + 3) /* The loss adds one entry, and the move up to two. */
 
 #define OWNER   0
 #define BUDDY   1
@@ -58,7 +53,7 @@ byte observed_port; /* As the server has seen it, or 0. */
 
 /* The hosts. Each entry has an index from 1, under which its messages are in the network. */
 mtype = { OPEN, CLOSED, NOTIFYING };
-byte entry, entry_count, exported_entry;
+byte entry, entry_count, exported_entry, last_entry_before_move;
 mtype state, exported_state;
 byte counter = ENTRY_COUNT, number_base;
 bit has_moved, has_lost_entry, is_last_close_acked;
@@ -99,18 +94,14 @@ inline remove_session(r) {
   sessions[r].is_uncommitted = 0
 }
 
-inline add_entry(number, is_after_close) {
-  entry_count++;
-  entry = entry_count;
-  numbers[entry] = number_base + number;
-  follows_close[entry] = is_after_close;
-  is_last_close_acked = 0
-}
-
 inline open_entry(is_after_close) {
+  entry_count++;
   counter++;
-  add_entry(counter, is_after_close);
-  state = OPEN
+  numbers[entry_count] = number_base + counter;
+  follows_close[entry_count] = is_after_close;
+  entry = entry_count;
+  state = OPEN;
+  is_last_close_acked = 0
 }
 
 inline remove_entry() {
@@ -222,12 +213,19 @@ inline step_vm() {
      must_be_admitted = index || is_last_close_acked;
      open_entry(index);
      syn_connections[entry] = connection
-  :: is_live && entry == 0 && (observed_port != 0 || entry_count < ENTRY_COUNT) ->
+  :: is_live && entry == 0 ->
      /* Any packet of the VM creates an entry. */
      open_entry(0);
      will_cancel_reset = 0;
      must_be_admitted = 0
-  :: is_live && state == OPEN -> syn_connections[entry] = connection /* A retransmission. */
+  :: is_live && state == OPEN -> /* A retransmission. */
+     if
+     :: entry <= last_entry_before_move ->
+        open_entry(follows_close[entry] && !RULE(RENUMBERING_CLEARS_FLAG));
+        must_be_admitted = 0
+     :: else
+     fi;
+     syn_connections[entry] = connection
   :: is_live && observed_port != 0 && state == OPEN -> /* Data has no number. */
      select_replica();
      if
@@ -262,17 +260,17 @@ inline step_hosts() {
      remove_entry()
   :: !has_moved && entry != 0 ->
      has_moved = 1;
-     counter = 1; /* That of imported entries. */
-     number_base = (RULE(NUMBER_HAS_MOVE_COUNTER) -> 2 * ENTRY_COUNT + 1 : 0);
+     last_entry_before_move = entry;
+     counter = 0;
+     number_base = (RULE(NUMBER_HAS_MOVE_COUNTER) -> 2 * ENTRY_COUNT : 0);
      exported_entry = entry;
      exported_state = state;
      remove_entry()
   :: exported_entry != 0 ->
      if
      :: (entry == 0 && entry_count == exported_entry) || !RULE(IMPORT_REPLACES_NOTHING) ->
-        add_entry(1, follows_close[exported_entry] && !RULE(IMPORT_CLEARS_FLAG));
-        state = (exported_state == OPEN && is_live -> OPEN : CLOSED);
-        must_be_admitted = must_be_admitted && follows_close[entry]
+        entry = exported_entry;
+        state = (exported_state == OPEN && is_live -> OPEN : CLOSED)
      :: skip /* The import may fail. */
      fi;
      exported_entry = 0;
