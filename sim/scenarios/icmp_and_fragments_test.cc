@@ -85,7 +85,11 @@ TEST_P(IcmpAndFragmentsTest, EchoesWithOneIdentifierReachTheirSenders) {
   for (const Flow& flow : sim_.traffic().flows()) EXPECT_TRUE(sim_.AuditFlow(flow));
 }
 
-std::string MakePayload(VmId vm) { return std::string(3999, 'a' + ToNumber(vm)) + "."; }
+std::string MakePayload(VmId vm) {
+  std::string payload(4000, static_cast<char>('a' + ToNumber(vm)));
+  payload.back() = '.';
+  return payload;
+}
 
 // Reassembles as the receivers' kernels would, and returns each receiver with its payload, sorted.
 std::vector<std::pair<std::optional<VmId>, std::string>> ReassemblePayloads(
