@@ -101,6 +101,16 @@ void MeasureCost(const RunRecord& record, Interval window, Verdict& verdict) {
             verdict.metrics[Metric::kSessionCount]);
 }
 
+void MeasureStealTime(const ObservedRun& run, Verdict& verdict) {
+  const std::vector<ResourceSample>& samples = run.GetRecord().resources;
+  double& maximum = verdict.metrics[Metric::kStealCpuCount];
+  for (size_t second = 0; second < std::min(samples.size(), verdict.timeline.size()); ++second) {
+    const double steal_seconds = samples[second].steal_seconds;
+    verdict.timeline[second].steal_cpu_count = steal_seconds;
+    if (run.GetMeasureInterval().Contains(second * 1s)) maximum = std::max(maximum, steal_seconds);
+  }
+}
+
 void MeasureImbalance(const ObservedRun& run, Micros time, Verdict& verdict) {
   const std::map<int, double> counts = run.CountLiveFlowsByOwner(time);
   double total = 0;
@@ -120,6 +130,7 @@ void MeasureLoad(const ObservedRun& run, Verdict& verdict) {
   MeasureFlows(run, window, verdict);
   MeasurePackets(run.GetRecord(), window, verdict);
   MeasureCost(run.GetRecord(), window, verdict);
+  MeasureStealTime(run, verdict);
   MeasureImbalance(run, (window.begin + window.end) / 2, verdict);
 }
 

@@ -135,6 +135,12 @@ void CheckPlacement(const ObservedRun& run, Verdict& verdict) {
     ++verdict.metrics[Metric::kRouteChangeCount];
     ++verdict.GetTimelinePoint(route.time).route_change_count;
   }
+  // The samples miss a route that returns between two of them, and a counter dies with its router.
+  const CounterMap& counters = run.GetRecord().gateway_counters;
+  if (const auto counter = counters.find(kRouteChangeCounter); counter != counters.end()) {
+    double& count = verdict.metrics[Metric::kRouteChangeCount];
+    count = std::max(count, static_cast<double>(counter->second));
+  }
 }
 
 }  // namespace shardnat::load

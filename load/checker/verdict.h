@@ -22,6 +22,7 @@ struct TimelinePoint {
   double first_packet_p99_ms = 0;
   double route_change_count = 0;
   double shard_resident_mib = 0;
+  double steal_cpu_count = 0;
 };
 
 struct EventOutcome {

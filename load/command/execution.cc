@@ -11,6 +11,7 @@
 #include "load/faults/event_runner.h"
 #include "load/faults/injector.h"
 #include "load/faults/status_sampler.h"
+#include "load/faults/steal_time.h"
 #include "load/report/sections.h"
 #include "operations/shard_actions.h"
 #include "os/polling.h"
@@ -143,9 +144,11 @@ absl::StatusOr<RunRecord> RunPhases(const RunContext& context, RunClock& clock,
   const auto start_task = [&](auto task) { tasks.push_back(std::async(std::launch::async, task)); };
   start_task([&] { return RunEvents(context, processes); });
   start_task([&] { return processes.SampleProcesses(); });
+  start_task([&] { return SampleStealTime(context.clock); });
   if (!hosts.empty()) start_task([&] { return host_processes.SampleProcesses(); });
   if (context.deployment.IsCoordinator()) {
     start_task([&] { return SampleRoutes(context); });
+    start_task([&] { return CountRouteChanges(context); });
   }
   for (const int shard : sampled_shards)
     start_task([&, shard] { return SampleShard(context, shard); });

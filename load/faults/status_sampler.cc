@@ -98,6 +98,32 @@ RunRecord SampleRoutes(const RunContext& context) {
   return record;
 }
 
+RunRecord CountRouteChanges(const RunContext& context) {
+  struct Router {
+    CounterAccumulator changes;
+    json process_id;
+  };
+  std::map<RouterId, Router> routers;
+  const Interval measure = context.workload.phases.GetMeasureInterval();
+  for (Micros time = measure.begin; time <= measure.end && context.clock.WaitUntil(time);
+       time += 1s) {
+    for (const wire::RouterAddress& address : context.deployment.GetFabric().routers) {
+      const absl::StatusOr<json> report = ReadReport(context, ToString(address.id));
+      if (!report.ok()) continue;
+      auto& [changes, process_id] = routers[address.id];
+      const bool has_restarted = !process_id.is_null() && process_id != report->at("pid");
+      process_id = report->at("pid");
+      changes.AddSample({{"", report->at("counters").at("route_changes")}}, has_restarted);
+    }
+  }
+  RunRecord record;
+  uint64_t& maximum = record.gateway_counters[kRouteChangeCounter];
+  for (const auto& [id, router] : routers) {
+    maximum = std::max(maximum, router.changes.GetTotalIncrease());
+  }
+  return record;
+}
+
 RunRecord SampleShard(const RunContext& context, int shard) {
   RunRecord record;
   CounterAccumulator refusals;

@@ -14,6 +14,9 @@ absl::StatusOr<std::vector<RouteRecord>> ReadRoutes(const RunContext& context,
 // Records every change of a route.
 RunRecord SampleRoutes(const RunContext& context);
 
+// Records kRouteChangeCounter, across the routers' restarts.
+RunRecord CountRouteChanges(const RunContext& context);
+
 // Records the refusal counters and the protection of one shard, across its restarts.
 RunRecord SampleShard(const RunContext& context, int shard);
 

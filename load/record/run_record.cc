@@ -55,6 +55,7 @@ TrafficBucket& TrafficBucket::operator+=(const TrafficBucket& other) {
 ResourceSample& ResourceSample::operator+=(const ResourceSample& other) {
   for (size_t role = 0; role < kRoleCount; ++role) cpu_seconds[role] += other.cpu_seconds[role];
   shard_resident_bytes += other.shard_resident_bytes;
+  steal_seconds = std::max(steal_seconds, other.steal_seconds);
   return *this;
 }
 

@@ -111,6 +111,8 @@ struct TrafficBucket {
 struct ResourceSample {
   std::array<double, kRoleCount> cpu_seconds{};  // Indexed by Role.
   uint64_t shard_resident_bytes = 0;
+  // What a hypervisor withheld from all CPUs of the machine that lost the most.
+  double steal_seconds = 0;
 
   ResourceSample& operator+=(const ResourceSample& other);
 };
@@ -137,6 +139,8 @@ struct ShardSample {
 
 // In RunRecord::gateway_counters.
 inline constexpr std::array kOwnerChangeCounters = {"takeover", "handoff"};
+// Likewise: the route changes in the measure phase, on the router that made the most.
+inline constexpr const char* kRouteChangeCounter = "router.max_route_changes";
 
 // A resolved selector.
 struct NodeSet {

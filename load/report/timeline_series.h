@@ -25,6 +25,7 @@ inline constexpr auto kTimelineSeries = std::to_array<TimelineSeries>({
     {"lost_first_packets", "Lost first packets/s", &TimelinePoint::lost_first_packet_count},
     {"route_changes", "Route changes/s", &TimelinePoint::route_change_count},
     {"shard_resident_mib", "Memory of all shards (MiB)", &TimelinePoint::shard_resident_mib},
+    {"steal_cpus", "Steal time (CPUs)", &TimelinePoint::steal_cpu_count},
 });
 
 }  // namespace shardnat::load

@@ -54,6 +54,7 @@ enum class Metric : uint8_t {
   kPacketsPerHostCpuS,
   kPacketsPerTotalCpuS,
   kShardMemoryBytesPerSession,
+  kStealCpuCount,
   // The fields of the table [expected].
   kNewFlowsPerS,
   kSessionCount,

@@ -150,6 +150,8 @@ Route RouteTable::UpdateNextHop(Time now, Slice& slice) {
   if (std::exchange(slice.next_hop, next_hop) != next_hop) slice.next_hop_change_time = now;
   if (best == nullptr) return Route();
   slice.prefix = best->prefix;
+  const auto shard = static_cast<ShardId>(best->peer.node);
+  route_change_count_ += std::exchange(slice.last_shard, shard).value_or(shard) != shard ? 1 : 0;
   return MakeRoute(slice, *best);
 }
 

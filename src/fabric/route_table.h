@@ -60,6 +60,8 @@ class RouteTable {
   // Of the slices that have a next hop or had one within `max_packet_age`, ordered by slice.
   std::vector<RoutedPrefix> GetRoutedPrefixes() const;
   std::vector<RouteStatus> GetStatus() const;
+  // How often the route of a slice has moved to another shard.
+  uint64_t GetRouteChangeCount() const { return route_change_count_; }
 
  private:
   struct Announcer {
@@ -89,6 +91,7 @@ class RouteTable {
     Time expiry_time = kNever;         // Of both, while no shard announces `epoch`.
     std::optional<wire::PeerId> next_hop;
     Time next_hop_change_time;
+    std::optional<ShardId> last_shard;  // Of the current or else the last next hop.
     PathHealth health = PathHealth::kDown;
     Time link_loss_time = Time::min();
     bool is_exported = false;
@@ -120,6 +123,7 @@ class RouteTable {
   Time deadline_ = kNever;
   Route detour_;
   uint16_t reachable_slice_count_ = 0;
+  uint64_t route_change_count_ = 0;
   uint8_t unhealthy_route_count_ = 0;
   bool has_failing_route_ = false;
 };

@@ -154,7 +154,8 @@ RouterStatus Router::GetStatus() const {
       .routes = routes_.GetStatus(),
       .next_hops = GetNextHops(),
       .counters = {{"probes_sent", next_hops_.GetProbeCount()},
-                   {"next_hop_failures", next_hops_.GetFailureCount()}},
+                   {"next_hop_failures", next_hops_.GetFailureCount()},
+                   {"route_changes", routes_.GetRouteChangeCount()}},
       .drops = drops_,
       .links = links_.GetStatus()};
   for (const auto& [peer, link] : shard_links_) {

@@ -243,12 +243,14 @@ TEST_F(RouterTest, BriefOutageIsRepairedWithoutAFlip) {
 }
 
 TEST_F(RouterTest, RouteReturnsSoonAfterAFalseAlarm) {
+  const uint64_t change_count = GetCounter("route_changes");
   Isolate(*owner_);
   SendFor(15ms);
   EXPECT_EQ(GetNextHop(), ShardId{1});
   network_.HealCuts();
   network_.RunFor(120ms);
   EXPECT_EQ(GetNextHop(), ShardId{0});
+  EXPECT_EQ(GetCounter("route_changes"), change_count + 2);
 }
 
 TEST_F(RouterTest, WhatDiesWithTheWorkerIsReplayed) {
