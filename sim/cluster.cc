@@ -158,12 +158,10 @@ void Cluster::StartHost(Node node, Worker& worker) {
       .vm_limits = options_.vm_limits};
   AbortOnError(host::ValidateHostConfig(config));
   host::VmPacketSink& sink = *this;
-  auto& connection_entries = GetOrCreateMachine(node).connection_entries;
-  connection_entries.resize(4096);
+  host::FlowMemory& flow_memory = GetOrCreateMachine(node).flow_memory;
+  if (flow_memory.bytes == nullptr) flow_memory = host::AllocateFlowMemory();
   worker.Start(std::make_unique<host::HostAgent>(
-      config,
-      host::HostEnvironment{.listen = GetBaseEndpoint(node),
-                            .connection_entries = connection_entries},
+      config, host::HostEnvironment{.listen = GetBaseEndpoint(node), .flow_memory = flow_memory},
       world_.random().Fork(), worker, worker, sink));
   for (const auto& [vm, attachment] : attachments_) {
     if (attachment.host == config.id) SubmitAttachment(attachment);

@@ -80,9 +80,7 @@ class Cluster final : public Gateway, private host::VmPacketSink, private Packet
     return *machines_.at(node).workers.at(worker_index);
   }
 
-  std::span<host::ConnectionTable::Entry> GetConnectionEntries(Node host) {
-    return machines_.at(host).connection_entries;
-  }
+  host::FlowTable GetFlowTable(Node host) { return machines_.at(host).flow_memory.GetTable(); }
 
   // Defined in cluster_status.cc. The first two return nothing unless `shard` runs that replica.
   const slice::Slice* FindSlice(Node shard, SliceId slice) const;
@@ -109,7 +107,7 @@ class Cluster final : public Gateway, private host::VmPacketSink, private Packet
     // A killed process runs no destructor, so its tables stay as they are.
     std::vector<std::unique_ptr<NodeCore>> killed_cores;
     CounterMap counters_before_crashes;
-    std::vector<host::ConnectionTable::Entry> connection_entries;  // They outlive a host agent.
+    host::FlowMemory flow_memory;  // It outlives a host agent.
   };
 
   Machine& GetOrCreateMachine(Node node);

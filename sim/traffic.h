@@ -108,7 +108,7 @@ class Traffic {
     uint32_t initial_sequence = 0;
     uint32_t next_sequence = 0;
     std::optional<uint32_t> expected_sequence;  // Empty before the peer's SYN.
-    std::vector<Gap> gaps;  // Of a server, in the order of their sequence numbers.
+    std::vector<Gap> gaps;                      // In the order of their sequence numbers.
     bool has_sent_fin = false;
     bool has_received_fin = false;
     Time socket_end_time = kNever;  // In the future during TIME-WAIT.

@@ -135,7 +135,7 @@ void Traffic::TcpEndpoint::UpdateGaps(Time now, const packet::PacketView& segmen
 void Traffic::AnswerSegment(const Flow& flow, Side receiver, const packet::PacketView& segment) {
   TcpEndpoint& endpoint = GetTcpEndpoint(flow, receiver);
   const uint32_t end = segment.GetTcpSequenceEnd();
-  if (receiver == Side::kServer) endpoint.UpdateGaps(world_.now(), segment);
+  endpoint.UpdateGaps(world_.now(), segment);
   // An empty segment advances nothing, or the receiver would acknowledge a FIN that was lost.
   if (end != segment.GetTcpSequence() &&
       static_cast<int32_t>(end - endpoint.expected_sequence.value_or(end)) >= 0) {

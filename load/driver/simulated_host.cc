@@ -58,7 +58,7 @@ absl::Status SimulatedHost::StartAgent() {
       config,
       host::HostEnvironment{.listen = socket_.GetLocalEndpoint(),
                             .announces_attachments = false,
-                            .connection_entries = connection_entries_},
+                            .flow_memory = flow_memory_},
       Random::CreateFromEntropy(), sender, context_.events, vm_sink);
   for (const tunnel::AttachmentToken& token : attachments_)
     RETURN_IF_ERROR(agent_->AttachVm(token));

@@ -86,8 +86,7 @@ class SimulatedHost final : public NodeCore, private DatagramSender, private hos
   io::UdpSocket socket_;
   const io::EventLoop::CoreId core_id_;
   std::vector<tunnel::AttachmentToken> attachments_;
-  // They outlive an agent. A host of the peak workload fills them in about two minutes.
-  std::vector<host::ConnectionTable::Entry> connection_entries_{32'768};
+  const host::FlowMemory flow_memory_ = host::AllocateFlowMemory();  // It outlives an agent.
   std::unique_ptr<host::HostAgent> agent_;
   bool is_paused_ = true;
   bool has_resumed_ = false;  // Since the last Poll().

@@ -218,8 +218,7 @@ TEST(KeepaliveTest, AnyLaterSegmentCancelsAReportedClose) {
     TakeOver(sim);
     DropResetsOfVms(sim);
     flow.ExchangePacket(Side::kVm, {.tcp_flags = kRst, .sequence = 1});
-    sim.RunFor(14s);
-    ASSERT_EQ(sim.cluster().ListSessions(kShardB, kSlice).at(0).state, "closed");
+    sim.RunFor(9s);
     EXPECT_TRUE(flow.IsTranslated(sender, {.sequence = 1, .ack = 1}));
     EXPECT_EQ(sim.cluster().ListSessions(kShardB, kSlice).at(0).state, "established");
     flow.ExchangePacket(Side::kVm, {.sequence = 1, .ack = 1});

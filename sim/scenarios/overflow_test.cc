@@ -64,10 +64,12 @@ class OverflowScenario : public Scenario {
     return flow;
   }
 
-  // Restarts the hosts first, so that each flow's next packet goes to its home.
+  // Restarts the hosts without their tables first, so that each flow's next packet goes to its
+  // home.
   void AuditThroughHomes(const Flows& flows) {
     for (int host = 0; host < cluster().options().host_count; ++host) {
       cluster().CrashNode(Node::Host(host));
+      cluster().GetFlowTable(Node::Host(host)).Rebuild([](const auto&) { return false; });
       cluster().StartNode(Node::Host(host));
     }
     ASSERT_TRUE(WaitUntilHealthy());

@@ -41,11 +41,17 @@ bool RawFlow::IsTranslated(Side sender, const packet::PacketSpec& spec) {
 }
 
 void SendCopyBehindHost(Scenario& sim, Node host, VmId vm, packet::PacketBuffer packet) {
-  const std::span entries = sim.cluster().GetConnectionEntries(host);
-  const std::vector saved_entries(entries.begin(), entries.end());
+  host::FlowTable table = sim.cluster().GetFlowTable(host);
+  std::vector<host::FlowEntry> saved_entries;
+  for (host::FlowIndex index = 1; index <= table.header().used_count; ++index) {
+    saved_entries.push_back(table.GetEntry(index));
+  }
   sim.cluster().SendFromVm(vm, std::move(packet));
   sim.RunFor(10ms);
-  std::ranges::copy(saved_entries, entries.begin());
+  for (const host::FlowEntry& entry : saved_entries) {
+    const host::FlowIndex index = table.FindEntry(entry.id);
+    if (index != host::kNoFlow) host::UpdateEntry(table, index, entry);
+  }
 }
 
 void DropResetsOfVms(Scenario& sim) {

@@ -20,8 +20,8 @@ absl::StatusOr<HostConfig> LoadHostConfig(const Source& source) {
   core.link = cluster.link;
   reader.Read("vm_limits.packet_rate", core.vm_limits.packet_rate);
   reader.Read("vm_limits.first_packet_rate", core.vm_limits.first_packet_rate);
+  reader.Read("vm_limits.flow_count", core.vm_limits.flow_count);
   reader.Read("placement.map_delay", core.map_delay);
-  reader.Read("placement.flow_cache_capacity", core.flow_cache_capacity);
   std::filesystem::path state_directory;
   reader.Read("state_directory", state_directory);
   if (!state_directory.empty()) {

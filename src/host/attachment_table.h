@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/node_core.h"
+#include "host/datapath/flow_path.h"
 #include "host/host_config.h"
 #include "host/host_status.h"
 #include "host/vm_limiter.h"
@@ -20,7 +21,11 @@ struct AttachedVm {
   tunnel::AttachmentToken previous_token;
   std::optional<tunnel::AttachmentKeys> previous_keys;
   VmLimiter limiter;
+  // The first fragment of a packet decides for its others. These are of the VM's latest.
+  std::pair<uint64_t, uint16_t> fragmented_packet_id;  // The flow hash and the IP ID.
+  FlowVerdict fragmented_packet_verdict;
 
+  AttachmentKey GetKey() const { return MakeAttachmentKey(token.vm, token.move_counter); }
   // Returns null if `id` names neither attachment.
   const tunnel::AttachmentKeys* FindKeys(const tunnel::AttachmentId& id) const;
 };

@@ -7,14 +7,15 @@
 
 namespace shardnat::host {
 
-// Part of the admin API, like the tuples. See Connection::Serialize().
-using SerializedConnection = std::array<uint32_t, 7>;
-// With its FlowTableKey::tuple.
-using ExportedConnection = std::pair<uint64_t, SerializedConnection>;
+// A format version and the protocol, the ConnectionNumber, and the memory of a TcpConnection or
+// DnsExchange.
+using SerializedFlow = std::array<uint32_t, 16>;
+// With its Tuple.
+using ExportedConnection = std::pair<uint64_t, SerializedFlow>;
 
-// What a host agent passes to the next one when a VM moves.
+// What a host agent passes to the next one when a VM moves. Part of the admin API.
 struct ExportedFlows {
-  std::vector<uint64_t> admitted_tuples;  // See AdmittedFlowTable.
+  std::vector<uint64_t> admitted_tuples;  // Of UDP and ping flows that have no other state.
   std::vector<ExportedConnection> connections;
 };
 

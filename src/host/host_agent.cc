@@ -4,6 +4,7 @@
 
 #include "base/mix_bits.h"
 #include "base/status.h"
+#include "host/flow_packet.h"
 #include "packet/fragmenter.h"
 #include "packet/responses.h"
 
@@ -21,6 +22,8 @@ constexpr Duration kHelloRetryInterval = 100ms;
 constexpr size_t kMaxHelloCountPerInterval = 256;
 // An idle host learns of a new map from the answer.
 constexpr Duration kPeriodicHelloInterval = 1s;
+// Each VM sends one in this many intervals, and so learns of its tenant's new timeouts.
+constexpr size_t kHelloIntervalCountPerVm = 4;
 // Allows for one lost hello, and is below TCP's minimum retransmission timeout.
 constexpr Duration kFirstMapTimeout = 150ms;
 // The full device queues of 64 VMs, in up to 400 MB.
@@ -50,20 +53,26 @@ SliceId DrawSlice(const placement::MapPointer& map, Random& random) {
   return static_cast<SliceId>(random.DrawBelow(uint64_t{2} << random.DrawBelow(kIdBitCount)));
 }
 
-// A server with SYN cookies would accept a closed connection again from copies of its first
-// segments, and read its request twice.
-bool IsCopyObsolete(const ConnectionTable& connections, Bytes datagram) {
-  const tunnel::AttachmentId sender = LoadUnaligned<AttachedHeader>(datagram.data()).attachment;
-  return connections.IsPacketObsolete(
-      MakeAttachmentKey(sender.vm, sender.move_counter),
-      packet::ParsePacket(datagram.subspan(sizeof(AttachedHeader))));
+bool IsCopyObsolete(const FlowStore& flows, Bytes datagram) {
+  const auto header = LoadUnaligned<AttachedHeader>(datagram.data());
+  if (header.hop.type != Type::kOutbound) return false;
+  const PacketView view = packet::ParsePacket(datagram.subspan(sizeof(header)));
+  if (view.kind != packet::PacketKind::kTcp) return false;
+  const std::optional<FlowPacket> packet =
+      ReadFlowPacket(MakeAttachmentKey(header.attachment.vm, header.attachment.move_counter), view,
+                     packet::Direction::kOutbound);
+  const FlowEntry* entry = packet ? flows.FindEntry(packet->id) : nullptr;
+  return entry != nullptr && entry->tcp.IsCopyObsolete(packet->segment);
 }
 
-// Whether a shard is about to expire the UDP or ping session that `packet` quotes.
-bool IsConnectionlessExpiryQuery(const PacketView& packet) {
-  return packet::IsIcmpError(packet, packet::IcmpError::kReachabilityQuery) &&
-         packet.flow_protocol != packet::Protocol::kTcp &&
-         packet::GetReachabilityDuration(packet) > 0s;
+packet::ConnectionReport GetReport(const FlowEntry* entry) {
+  using enum packet::ConnectionState;
+  if (entry == nullptr || !entry->id.IsTcp()) return {};
+  const FlowPhase phase = entry->GetPhase();
+  return {phase == FlowPhase::kClosed    ? kClosed
+          : phase == FlowPhase::kOpening ? kOpening
+                                         : kOpen,
+          entry->tcp.vm_end(), entry->tcp.vm_ack()};
 }
 
 }  // namespace
@@ -81,54 +90,60 @@ HostAgent::HostAgent(const HostConfig& config, const HostEnvironment& environmen
       vm_sink_(vm_sink),
       attachments_(config, environment.listen, events),
       paths_(config, random_.Fork(), sender,
-             [this](Bytes copy) { return IsCopyObsolete(probe_responder_.connections(), copy); }),
+             [this](Bytes copy) { return IsCopyObsolete(flows_, copy); }),
       maps_(config.map_delay),
-      slices_(maps_, config.flow_cache_capacity),
-      probe_responder_(environment.connection_entries,
-                       std::bind_front(&HostAgent::HasAttachment, this)),
-      admitted_flows_(environment.admitted_flow_entries,
-                      std::bind_front(&HostAgent::HasAttachment, this)),
-      delivery_history_(environment.delivery_history_capacity, flow_hash_seed_),
+      slices_(maps_),
+      flows_(environment.flow_memory.bytes ? environment.flow_memory : AllocateFlowMemory(),
+             config.vm_limits.flow_count, MixBits(flow_hash_seed_)),
+      scanner_(flows_, outages_, max_packet_age_, *this),
+      importer_(flows_),
       stall_detector_(max_packet_age_) {}
 
 absl::Status HostAgent::AttachVm(const tunnel::AttachmentToken& token) {
   next_hello_time_ = Time::min();
+  scanner_.CheckAllEntries();
   return attachments_.AttachVm(token);
 }
 
 absl::Status HostAgent::DetachVm(VmId vm) {
   announcer_.StopAnnouncing(vm);
+  scanner_.CheckAllEntries();
   return attachments_.DetachVm(vm);
 }
 
 bool HostAgent::HasAttachment(AttachmentKey attachment) const {
   const auto entry = attachments_.vms().find(GetVmId(attachment));
-  return entry != attachments_.vms().end() &&
-         MakeAttachmentKey(entry->first, entry->second.token.move_counter) == attachment;
+  return entry != attachments_.vms().end() && entry->second.GetKey() == attachment;
+}
+
+SliceId HostAgent::SelectNoticeSlice(const FlowEntry& entry) {
+  if (entry.HasRedirect()) return entry.redirect;
+  const wire::Attachment& vm = attachments_.vms().at(GetVmId(entry.id.attachment)).token;
+  return slices_.GetHomeSlice(vm.tenant, vm.inside_address, GetRemote(entry.id.tuple).address);
+}
+
+void HostAgent::SendNotices(Time now, VmId vm, SliceId slice,
+                            std::span<const tunnel::CloseNotice> notices) {
+  const AttachedVm* sender = attachments_.FindVm(vm);
+  if (sender == nullptr || !sender->keys) return;
+  counters_.Add(HostCounter::kCloseNotices, notices.size());
+  SendMessage(now, sender, MessageType::kCloseNotices,
+              {reinterpret_cast<const uint8_t*>(notices.data()), notices.size_bytes()}, slice);
 }
 
 ExportedFlows HostAgent::ExportFlows(AttachmentKey attachment) {
-  ExportedFlows flows{.admitted_tuples = admitted_flows_.ListTuples(attachment)};
-  if (!HasAttachment(attachment)) {
-    flows.connections = probe_responder_.connections().ExportConnections(attachment);
-  }
-  return flows;
+  return host::ExportFlows(flows_, attachment, /*has_ended=*/!HasAttachment(attachment));
 }
 
 void HostAgent::StartImport(Time now, AttachmentKey attachment) {
-  if (!HasAttachment(attachment)) probe_responder_.connections().StartImport(now, attachment);
+  if (!HasAttachment(attachment)) importer_.StartImport(now, attachment);
 }
 
 void HostAgent::ImportFlows(Time now, AttachmentKey attachment, const ExportedFlows& flows) {
-  for (const uint64_t tuple : flows.admitted_tuples) {
-    admitted_flows_.RecordFlow(now, {attachment, tuple});
-  }
-  probe_responder_.connections().ImportConnections(now, attachment, flows.connections);
+  importer_.ImportFlows(now, attachment, flows);
 }
 
-void HostAgent::FinishImport(AttachmentKey attachment) {
-  probe_responder_.connections().FinishImport(attachment);
-}
+void HostAgent::FinishImport(AttachmentKey attachment) { importer_.FinishImport(attachment); }
 
 void HostAgent::ReceiveFromVm(Time now, VmId vm, std::span<const Bytes> packets) {
   if (stall_detector_.IsInputStale(now)) {
@@ -172,32 +187,67 @@ void HostAgent::SendPacket(Time now, AttachedVm& vm, const PacketView& packet, s
   if (packet.GetSourceAddress() != vm.token.inside_address) {
     return drops_.Add(Drop::kSpoofedSource, segment_count);
   }
-  probe_responder_.TrackVmPacket(now, vm.token, packet);
   const uint64_t flow_hash = HashFlow(flow_hash_seed_, vm.token.vm, packet);
-  if (!vm.limiter.AdmitPacket(now, packet, flow_hash, segment_count, admitted_flows_,
-                              MakeAttachmentKey(vm.token.vm, vm.token.move_counter))) {
-    return drops_.Add(Drop::kVmRateLimited, segment_count);
+  const FlowVerdict verdict = TrackVmPacket(now, vm, packet, flow_hash, segment_count);
+  if (verdict.action == FlowAction::kForward) {
+    return SendToSlice(now, vm, packet, flow_hash, verdict, split);
   }
-  SendToSlice(now, vm, packet, flow_hash, split);
+  drops_.Add(verdict.action == FlowAction::kDropForRate ? Drop::kVmRateLimited : Drop::kVmFlowLimit,
+             segment_count);
+}
+
+FlowVerdict HostAgent::TrackVmPacket(Time now, AttachedVm& vm, const PacketView& packet,
+                                     uint64_t flow_hash, size_t segment_count) {
+  constexpr auto kOutbound = packet::Direction::kOutbound;
+  const auto admit = [&](bool is_first_packet) {
+    return vm.limiter.AdmitPacket(now, is_first_packet, segment_count);
+  };
+  const bool is_fragment = packet.kind == packet::PacketKind::kFragment;
+  const std::pair packet_id(flow_hash, packet.GetIpId());
+  FlowVerdict verdict;
+  if (const std::optional<FlowPacket> tracked = ReadFlowPacket(vm.GetKey(), packet, kOutbound)) {
+    const auto send_time_ns = (now.time_since_epoch() + send_clock_offset_).count();
+    verdict = flows_.TrackOutbound(
+        *tracked, {ToCoarseTime(now), tunnel::ToConnectionCounter(send_time_ns)}, admit);
+    if (tracked->segment.HasFlag(packet::tcp::kRst) && !verdict.has_entry) {
+      importer_.RecordPacketWithoutEntry(*tracked, kOutbound);
+    }
+    if (is_fragment) {
+      vm.fragmented_packet_id = packet_id;
+      vm.fragmented_packet_verdict = verdict;
+    }
+    return verdict;
+  }
+  if (is_fragment) {
+    if (vm.fragmented_packet_id == packet_id) verdict = vm.fragmented_packet_verdict;
+  } else if (const FlowEntry* entry = flows_.FindEntry(GetFlowId(vm.GetKey(), packet, kOutbound))) {
+    verdict.redirect = entry->redirect;
+  }
+  if (verdict.action == FlowAction::kForward && !admit(/*is_first_packet=*/false)) {
+    verdict.action = FlowAction::kDropForRate;
+  }
+  return verdict;
 }
 
 template <typename Splitter>
 void HostAgent::SendToSlice(Time now, const AttachedVm& vm, const PacketView& packet,
-                            uint64_t flow_hash, Splitter split) {
+                            uint64_t flow_hash, const FlowVerdict& verdict, Splitter split) {
   const tunnel::AttachmentKeys& keys = vm.keys.value();
   AttachedHeader header = MakeHeader(now, keys);
-  header.hop.slice = slices_.SelectSlice(vm.token.tenant, packet);
+  header.hop.slice = slices_.SelectSlice(vm.token.tenant, packet, verdict.redirect);
+  header.SetMarks({verdict.marks.connection_number, verdict.marks.is_previous_closed});
   const bool is_tcp = packet.kind == packet::PacketKind::kTcp;
   split([&](Bytes part) {
-    if (is_tcp && TryHoldSegment(now, vm.token.vm, flow_hash, part)) return;
+    if (is_tcp && TryHoldSegment(now, vm.token.vm, flow_hash, verdict.marks, part)) return;
     paths_.SendDatagram(now, flow_hash, Type::kOutbound, header, keys.tunnel_key, part);
     counters_.Add(HostCounter::kPacketsToRouters);
   });
 }
 
-bool HostAgent::TryHoldSegment(Time now, VmId vm, uint64_t flow_hash, Bytes segment) {
+bool HostAgent::TryHoldSegment(Time now, VmId vm, uint64_t flow_hash,
+                               const tunnel::PacketMarks& marks, Bytes segment) {
   if (held_segments_.empty() && !IsAwaitingFirstMap(now)) return false;
-  held_segments_.push_back({now, vm, flow_hash, {segment.begin(), segment.end()}});
+  held_segments_.push_back({now, vm, flow_hash, marks, {segment.begin(), segment.end()}});
   if (held_segments_.size() >= kMaxHeldSegmentCount) hold_deadline_ = now;
   return true;
 }
@@ -205,7 +255,7 @@ bool HostAgent::TryHoldSegment(Time now, VmId vm, uint64_t flow_hash, Bytes segm
 Time HostAgent::ReleaseHeldSegments(Time now) {
   if (held_segments_.empty()) return kNever;
   if (IsAwaitingFirstMap(now)) return hold_deadline_;
-  for (const auto& [read_time, id, flow_hash, bytes] : std::exchange(held_segments_, {})) {
+  for (const auto& [read_time, id, flow_hash, marks, bytes] : std::exchange(held_segments_, {})) {
     const AttachedVm* vm = attachments_.FindVm(id);
     if (vm == nullptr || !vm->keys) {
       drops_.Add(Drop::kNotAttached);
@@ -213,7 +263,9 @@ Time HostAgent::ReleaseHeldSegments(Time now) {
       drops_.Add(Drop::kStaleDevicePacket);
     } else {
       AttachedHeader header = MakeHeader(now, *vm->keys);
-      header.hop.slice = slices_.SelectSlice(vm->token.tenant, packet::ParsePacket(bytes));
+      header.hop.slice =
+          slices_.SelectSlice(vm->token.tenant, packet::ParsePacket(bytes), tunnel::kAnySlice);
+      header.SetMarks(marks);
       header.hop.age_us = (now - read_time) / 1us;
       paths_.SendDatagram(now, flow_hash, Type::kOutbound, header, vm->keys->tunnel_key, bytes);
       counters_.Add(HostCounter::kPacketsToRouters);
@@ -293,13 +345,15 @@ void HostAgent::SendHellos(Time now) {
   }
   if (now < next_periodic_hello_time_ && maps_.map() != nullptr) return;
   next_periodic_hello_time_ = now + kPeriodicHelloInterval;
-  if (const AttachedVm* vm = attachments_.FindNextVmWithKeys(last_periodic_vm_)) {
+  for (size_t index = 0;
+       index < std::min(1 + vms.size() / kHelloIntervalCountPerVm, kMaxHelloCountPerInterval);
+       ++index) {
+    const AttachedVm* vm = attachments_.FindNextVmWithKeys(last_periodic_vm_);
+    if (vm == nullptr) return paths_.ClearProbeKeys();
     last_periodic_vm_ = vm->token.vm;
     hold_deadline_ = std::min(hold_deadline_, now + kFirstMapTimeout);
     SendMessage(now, vm, MessageType::kHello);
     if (!paths_.HasProbeKey() && vm->keys) paths_.SetProbeKey(*vm->keys);
-  } else {
-    paths_.ClearProbeKeys();
   }
 }
 
@@ -340,7 +394,7 @@ void HostAgent::ReceiveDatagram(Time now, Time arrival_time, Endpoint source, By
   }
   maps_.HandleOffer(now, header->stamp.map_version, random_);
   if (header->hop.type == Type::kDelivery) {
-    DeliverPacket(now, arrival_time, age, source, *vm, body);
+    DeliverPacket(now, source, *vm, body, header->hop.IsCopy());
   } else if (header->stamp.message_type == MessageType::kPathProbe) {
     AnswerPathProbe(now, source, *vm, *header, body);
   } else {
@@ -348,39 +402,52 @@ void HostAgent::ReceiveDatagram(Time now, Time arrival_time, Endpoint source, By
   }
 }
 
-void HostAgent::DeliverPacket(Time now, Time arrival_time, Duration age, Endpoint source,
-                              AttachedVm& vm, Bytes packet) {
-  if (packet.size() != ipv4::GetTotalSize(packet)) return drops_.Add(Drop::kMalformedDatagram);
-  if (ipv4::GetDestinationAddress(packet) != vm.token.inside_address) {
+void HostAgent::DeliverPacket(Time now, Endpoint source, AttachedVm& vm, Bytes bytes,
+                              bool is_copy) {
+  if (bytes.size() != ipv4::GetTotalSize(bytes)) return drops_.Add(Drop::kMalformedDatagram);
+  if (ipv4::GetDestinationAddress(bytes) != vm.token.inside_address) {
     return drops_.Add(Drop::kWrongRecipient);
   }
-  if (!delivery_history_.RecordDelivery(arrival_time, age - (now - arrival_time),
-                                        MakeAttachmentKey(vm.token.vm, vm.token.move_counter),
-                                        packet::ParsePacket(packet))) {
-    return counters_.Add(HostCounter::kCopiesWithheld);
+  const PacketView packet = packet::ParsePacket(bytes);
+  if (packet::IsIcmpError(packet, packet::IcmpError::kReachabilityQuery)) {
+    return AnswerQuery(now, source, vm, packet);
   }
-  packet::ResponseBuffer buffer;
-  if (const std::optional<Bytes> answer =
-          probe_responder_.AnswerDelivery(now, vm.token, packet, buffer)) {
-    if (!answer->empty()) return SendAnswer(now, source, vm, *answer);
-    const PacketView withheld = packet::ParsePacket(packet);
-    if (withheld.kind == packet::PacketKind::kTcp) counters_.Add(HostCounter::kAcksWithheld);
-    // Only an answer would delay the expiry.
-    if (IsConnectionlessExpiryQuery(withheld)) {
-      vm.limiter.EraseFlow(withheld.flow_destination, withheld.flow_source, admitted_flows_,
-                           MakeAttachmentKey(vm.token.vm, vm.token.move_counter));
+  constexpr auto kInbound = packet::Direction::kInbound;
+  if (auto tracked =
+          packet.IsValid() ? ReadFlowPacket(vm.GetKey(), packet, kInbound) : std::nullopt) {
+    tracked->is_copy = is_copy && packet.kind != packet::PacketKind::kFragment;
+    const FlowVerdict verdict = flows_.TrackInbound(now, *tracked);
+    if (!verdict.has_entry) importer_.RecordPacketWithoutEntry(*tracked, kInbound);
+    if (verdict.action == FlowAction::kWithhold) {
+      return counters_.Add(tracked->segment.IsEmpty() ? HostCounter::kAcksWithheld
+                                                      : HostCounter::kCopiesWithheld);
     }
-    return;
   }
   counters_.Add(HostCounter::kPacketsToVms);
-  vm_sink_.WritePacket(vm.token.vm, packet);
+  vm_sink_.WritePacket(vm.token.vm, bytes);
 }
 
-void HostAgent::SendAnswer(Time now, Endpoint shard, AttachedVm& vm, Bytes answer) {
+void HostAgent::AnswerQuery(Time now, Endpoint shard, AttachedVm& vm, const PacketView& query) {
+  // The announcement of an expiry gets an answer only if that delays the expiry.
+  const Duration idle_duration = packet::GetReachabilityDuration(query);
+  const Duration delay = outages_.GetDelay(now - idle_duration);
+  if (idle_duration == packet::kExpiredSessionDuration || (idle_duration > 0s && delay == 0s)) {
+    return;
+  }
   if (!vm.keys) return drops_.Add(Drop::kNotAttached);
+  std::optional<packet::ConnectionProbe> probe = packet::ReadConnectionProbe(query);
+  if (probe) {
+    probe->report =
+        GetReport(flows_.FindEntry(GetFlowId(vm.GetKey(), query, packet::Direction::kInbound)));
+  }
+  packet::ResponseBuffer answer_buffer;
+  const Bytes answer = packet::BuildReachabilityMessage(
+      packet::IcmpError::kReachabilityAnswer,
+      {TenantId{}, query.flow_protocol, query.flow_destination, query.flow_source},
+      packet::GetQueryingSlice(query), answer_buffer, delay, probe);
   const PacketView packet = packet::ParsePacket(answer);
   if (vm.limiter.AdmitAnswer(now)) {
-    SendToSlice(now, vm, packet, HashFlow(flow_hash_seed_, vm.token.vm, packet),
+    SendToSlice(now, vm, packet, HashFlow(flow_hash_seed_, vm.token.vm, packet), FlowVerdict(),
                 [&](const auto& send) { send(answer); });
   }
   // It matters most when no router works, so it also goes directly.
@@ -391,12 +458,25 @@ void HostAgent::SendAnswer(Time now, Endpoint shard, AttachedVm& vm, Bytes answe
   });
 }
 
+void HostAgent::HandleRedirect(const AttachedVm& vm, const tunnel::Redirect& redirect) {
+  counters_.Add(HostCounter::kRedirects);
+  const SliceId home =
+      slices_.GetHomeSlice(vm.token.tenant, vm.token.inside_address, redirect.remote_address);
+  flows_.SetRedirect(
+      {vm.GetKey(),
+       MakeTuple(redirect.inside_port, {redirect.remote_address, redirect.remote_port}),
+       static_cast<packet::Protocol>(redirect.protocol)},
+      redirect.slice == home ? tunnel::kAnySlice : redirect.slice);
+}
+
 void HostAgent::HandleMessage(Time now, const AttachedVm& vm, const AttachedHeader& header,
                               Bytes message) {
   const MessageType type = header.stamp.message_type;
   if (type == MessageType::kAccepted || type == MessageType::kSuperseded) {
     if (message.size() == sizeof(tunnel::CoarseTime)) {
       AdvanceSendClock(now, LoadUnaligned<tunnel::CoarseTime>(message.data()));
+    } else if (message.size() == sizeof(tunnel::FlowTimeouts)) {
+      scanner_.SetTimeouts(vm.GetKey(), LoadUnaligned<tunnel::FlowTimeouts>(message.data()));
     }
     const bool was_pending = vm.state == AttachmentState::kPending;
     attachments_.RecordVerdict(header.attachment, type == MessageType::kAccepted);
@@ -413,18 +493,21 @@ void HostAgent::HandleMessage(Time now, const AttachedVm& vm, const AttachedHead
   } else if (type == MessageType::kMapChunk) {
     maps_.HandleChunk(message);
   } else if (type == MessageType::kRedirect && message.size() == sizeof(tunnel::Redirect)) {
-    tunnel::Redirect redirect;
-    std::memcpy(static_cast<void*>(&redirect), message.data(), message.size());
-    counters_.Add(HostCounter::kRedirects);
-    slices_.HandleRedirect(vm.token, redirect);
+    HandleRedirect(vm, LoadUnaligned<tunnel::Redirect>(message.data()));
+  } else if (type == MessageType::kCloseAcks && message.size() % sizeof(tunnel::CloseNotice) == 0) {
+    for (size_t offset = 0; offset < message.size(); offset += sizeof(tunnel::CloseNotice)) {
+      scanner_.HandleAck(vm.GetKey(), LoadUnaligned<tunnel::CloseNotice>(&message[offset]));
+    }
   } else {
     drops_.Add(Drop::kMalformedDatagram);
   }
 }
 
 Time HostAgent::Poll(Time now, InputState input_state) {
-  slices_.EvictIdleFlows(now);
-  probe_responder_.connections().ExpireImports(now);
+  if (std::exchange(checked_map_version_, maps_.GetVersion()) != maps_.GetVersion()) {
+    flows_.EraseRedirects([&](SliceId slice) { return maps_.map()->FindSlice(slice) == nullptr; });
+  }
+  importer_.ExpireImports(now);
   if (now >= next_hello_time_) SendHellos(now);
   if (const std::optional<std::string> request = maps_.TakeRequest(now)) {
     SendMessage(now, attachments_.FindNextVmWithKeys(last_periodic_vm_), MessageType::kMapRequest,
@@ -435,10 +518,11 @@ Time HostAgent::Poll(Time now, InputState input_state) {
   });
   echoes_.Flush(sender_);
   const Time release_time = ReleaseHeldSegments(now);
+  const Time scan_time = scanner_.Poll(now);
   const Time probe_time = paths_.Poll(now);
-  if (!paths_.HasHealthyRouter()) probe_responder_.RecordOutage(now);
+  if (!paths_.HasHealthyRouter()) outages_.RecordOutage(now);
   if (stall_detector_.RecordPoll(now, input_state)) return now;
-  return std::min({probe_time, release_time, announcement_time, next_hello_time_,
+  return std::min({probe_time, scan_time, release_time, announcement_time, next_hello_time_,
                    maps_.GetDeadline(), now + max_packet_age_ / 4});
 }
 
@@ -447,7 +531,8 @@ HostStatus HostAgent::GetStatus() const {
   HostStatus status{
       .is_ready = maps_.map() != nullptr || attachments_.FindNextVmWithKeys({}) == nullptr,
       .map_version = maps_.GetVersion(),
-      .cached_flow_count = slices_.GetCachedFlowCount(),
+      .flow_count = flows_.table().header().entry_count,
+      .cached_flow_count = flows_.table().header().redirect_count,
       .links = paths_.GetStatus()};
   for (const auto& [id, vm] : attachments_.vms()) {
     status.vms.push_back({vm.token, vm.state});

@@ -6,11 +6,12 @@
 #include "host/attachment_announcer.h"
 #include "host/attachment_table.h"
 #include "host/delivery_clocks.h"
-#include "host/delivery_history.h"
-#include "host/probe_responder.h"
+#include "host/flow_importer.h"
+#include "host/flow_scanner.h"
 #include "host/router_paths.h"
 #include "host/slice_selector.h"
 #include "packet/large_packet.h"
+#include "packet/responses.h"
 #include "tunnel/datagram_batch.h"
 #include "tunnel/stall_detector.h"
 
@@ -26,11 +27,7 @@ struct HostEnvironment {
   std::function<void(Duration)> report_send_clock_offset = [](Duration) {};
   // False for a load generator, whose VMs have no sessions from an earlier attachment.
   bool announces_attachments = true;
-  // See FlowTable.
-  std::span<ConnectionTable::Entry> connection_entries;
-  std::span<AdmittedFlowTable::Entry> admitted_flow_entries;
-  // See DeliveryHistory. The default suits a process with many agents.
-  size_t delivery_history_capacity = 4096;
+  FlowMemory flow_memory;  // Without any, the agent allocates its own.
 };
 
 // The output side of the VMs' devices.
@@ -43,7 +40,7 @@ class VmPacketSink {
 
 // Sends each packet of a host's VMs in one datagram to a slice, through a router, and takes
 // deliveries straight from shards. See journal/host-agent.md.
-class HostAgent final : public NodeCore {
+class HostAgent final : public NodeCore, private FlowScanner::Delegate {
  public:
   // `config` must be valid. The references must outlive the agent.
   HostAgent(const HostConfig& config, const HostEnvironment& environment, Random random,
@@ -56,7 +53,7 @@ class HostAgent final : public NodeCore {
   const wire::KeyRing& keys() const { return attachments_.host_keys(); }
   void SetRouters(std::span<const wire::RouterAddress> routers) { paths_.SetRouters(routers); }
 
-  // The steps of a move; see ConnectionTable. Connections are exported only after the end of
+  // The steps of a move; see FlowImporter. Connections are exported only after the end of
   // `attachment`, and imported only if StartImport() has preceded its start.
   ExportedFlows ExportFlows(AttachmentKey attachment);
   void StartImport(Time now, AttachmentKey attachment);
@@ -79,10 +76,18 @@ class HostAgent final : public NodeCore {
     Time read_time;
     VmId vm{};
     uint64_t flow_hash = 0;
+    tunnel::PacketMarks marks;
     std::vector<uint8_t> bytes;
   };
 
-  bool HasAttachment(AttachmentKey attachment) const;
+  bool HasAttachment(AttachmentKey attachment) const override;
+  SliceId SelectNoticeSlice(const FlowEntry& entry) override;
+  void SendNotices(Time now, VmId vm, SliceId slice,
+                   std::span<const tunnel::CloseNotice> notices) override;
+
+  // Applies the limits of `vm` to `packet`, and updates its flow's entry.
+  FlowVerdict TrackVmPacket(Time now, AttachedVm& vm, const packet::PacketView& packet,
+                            uint64_t flow_hash, size_t segment_count);
   // Sends `packet`, which makes `segment_count` datagrams. `split(send)` calls `send(Bytes)` with
   // each part. `vm` has keys.
   template <typename Splitter>
@@ -90,14 +95,15 @@ class HostAgent final : public NodeCore {
                   Splitter split);
   // Without a map a segment takes a lookup, and later ones overtake it once the map has arrived.
   // A server with SYN cookies then resets the connection, so segments wait for the first map.
-  bool TryHoldSegment(Time now, VmId vm, uint64_t flow_hash, Bytes segment);
+  bool TryHoldSegment(Time now, VmId vm, uint64_t flow_hash, const tunnel::PacketMarks& marks,
+                      Bytes segment);
   bool IsAwaitingFirstMap(Time now) const { return maps_.map() == nullptr && now < hold_deadline_; }
   // Returns the time of the next call.
   Time ReleaseHeldSegments(Time now);
   // The part of SendPacket() after its checks and limits.
   template <typename Splitter>
   void SendToSlice(Time now, const AttachedVm& vm, const packet::PacketView& packet,
-                   uint64_t flow_hash, Splitter split);
+                   uint64_t flow_hash, const FlowVerdict& verdict, Splitter split);
   void RejectPacket(VmId vm, const packet::PacketView& packet);
   tunnel::AttachedHeader MakeHeader(Time now, const tunnel::AttachmentKeys& keys) const;
   // Does nothing if `vm` is null or has no keys.
@@ -108,10 +114,9 @@ class HostAgent final : public NodeCore {
   void SendHellos(Time now);
 
   void ReceiveDatagram(Time now, Time arrival_time, Endpoint source, Bytes datagram);
-  // `age` includes the time since `arrival_time`.
-  void DeliverPacket(Time now, Time arrival_time, Duration age, Endpoint source, AttachedVm& vm,
-                     Bytes packet);
-  void SendAnswer(Time now, Endpoint shard, AttachedVm& vm, Bytes answer);
+  void DeliverPacket(Time now, Endpoint source, AttachedVm& vm, Bytes bytes, bool is_copy);
+  void AnswerQuery(Time now, Endpoint shard, AttachedVm& vm, const packet::PacketView& query);
+  void HandleRedirect(const AttachedVm& vm, const tunnel::Redirect& redirect);
   void HandleMessage(Time now, const AttachedVm& vm, const tunnel::AttachedHeader& header,
                      Bytes message);
   // Sets the send clock forward if it lags the shard's `reading` of an earlier run's clock.
@@ -132,10 +137,12 @@ class HostAgent final : public NodeCore {
   RouterPaths paths_;
   MapFollower maps_;
   SliceSelector slices_;
-  ProbeResponder probe_responder_;
-  AdmittedFlowTable admitted_flows_;
+  MapVersion checked_map_version_ = 0;  // No redirect names a slice that this map lacks.
+  OutageHistory outages_;  // The times when no router carried all of the host's packets.
+  FlowStore flows_;
+  FlowScanner scanner_;
+  FlowImporter importer_;
   DeliveryClocks delivery_clocks_;
-  DeliveryHistory delivery_history_;
   tunnel::StallDetector stall_detector_;
   std::vector<uint8_t> segment_;
   tunnel::DatagramBatch echoes_;

@@ -9,6 +9,8 @@
 #include "fastpath/native_fast_path.h"
 #include "fastpath/shard_writer.h"
 #include "fastpath/testing/test_worker.h"
+#include "packet/fragmenter.h"
+#include "packet/responses.h"
 #include "placement/maglev.h"
 #include "placement/testing/maps.h"
 #include "tunnel/host_probe_key.h"
@@ -149,6 +151,45 @@ class HostAgentTest : public testing::Test, DatagramSender, EventSink, VmPacketS
     SendShardMessage(tunnel::ReadHeader<AttachedHeader>(MakeDelivery()).value().attachment, {},
                      query, Type::kDelivery);
   }
+  void SendRedirect(SliceId slice) {
+    const fastpath::Binding& binding = flow_.binding;
+    const tunnel::Redirect redirect{flow_.attachment.vm,
+                                    binding.remote_address,
+                                    binding.inside_port,
+                                    binding.remote_port,
+                                    slice,
+                                    ToNumber(binding.protocol)};
+    SendShardMessage(flow_.attachment, MessageType::kRedirect,
+                     {reinterpret_cast<const uint8_t*>(&redirect), sizeof(redirect)});
+    RunFor(1ms);
+  }
+  // Sends one packet of `size` bytes from each of `flow_count` ports, in fragments of up to `mtu`.
+  // Returns the number of packets that were admitted. None may be admitted in part.
+  int SendOnFlows(int flow_count, packet::PacketSpec spec, size_t size = 10, size_t mtu = 1400) {
+    int admitted_count = 0;
+    spec.payload.assign(size, 'x');
+    spec.destination = flow_.binding.GetRemoteEndpoint();
+    for (int port = 1; port <= flow_count; ++port) {
+      spec.source = {flow_.binding.inside_address, static_cast<uint16_t>(port)};
+      spec.ip_id = ++last_ip_id_;
+      const PacketBuffer bytes = packet::BuildPacket(spec);
+      size_t fragment_count = 0;
+      packet::ForEachFragment(packet::ParsePacket(bytes), mtu, [&](Bytes fragment) {
+        SendFromVm({fragment.begin(), fragment.end()});
+        ++fragment_count;
+      });
+      std::set<tunnel::ConnectionNumber> numbers;
+      const std::vector<Buffer> datagrams = TakePackets();
+      for (const Buffer& datagram : datagrams) {
+        numbers.insert(LoadUnaligned<AttachedHeader>(datagram.data()).GetConnectionNumber());
+      }
+      if (datagrams.empty()) continue;
+      EXPECT_EQ(datagrams.size(), fragment_count);
+      EXPECT_EQ(numbers.size(), 1);
+      ++admitted_count;
+    }
+    return admitted_count;
+  }
   uint64_t GetDropCount(const std::string& reason) { return agent_->GetStatus().drops.at(reason); }
   AttachmentState GetState() { return agent_->GetStatus().vms.at(0).state; }
 
@@ -165,11 +206,18 @@ class HostAgentTest : public testing::Test, DatagramSender, EventSink, VmPacketS
   placement::MapPointer map_;
   placement::MapServer map_server_;
   MessageType hello_answer_ = MessageType::kAccepted;
+  tunnel::FlowTimeouts timeouts_{.tcp_opening_ms = 60'000,
+                                 .tcp_closed_ms = 1000,
+                                 .tcp_established_ms = 600'000,
+                                 .udp_ms = 20'000,
+                                 .icmp_ms = 20'000};
+  std::vector<SliceId> notice_slices_;  // One for each datagram.
   std::array<Router, 2> routers_;
   std::vector<Buffer> replies_;
   size_t train_count_ = 0;
   uint8_t last_flow_port_index_ = 0;
   int probe_count_ = 0;
+  uint16_t last_ip_id_ = 0;
   std::vector<PacketBuffer> vm_packets_;
   std::string last_event_;
   HostConfig config_{.id = kHost,
@@ -202,7 +250,11 @@ class HostAgentTest : public testing::Test, DatagramSender, EventSink, VmPacketS
       if (header.hop.path != tunnel::kNoPath) router.counters.CountDatagram(header.hop, false);
       router.packets.emplace_back(datagram.begin(), datagram.end());
     } else if (header.stamp.message_type == MessageType::kHello) {
-      SendShardMessage(header.attachment, hello_answer_);
+      SendShardMessage(header.attachment, hello_answer_, wire::EncodeRecord(timeouts_));
+    } else if (header.stamp.message_type == MessageType::kCloseNotices) {
+      notice_slices_.push_back(header.hop.slice);
+      SendShardMessage(header.attachment, MessageType::kCloseAcks,
+                       datagram.subspan(sizeof(header) + sizeof(Ipv4Address)));
     } else {
       map_server_.HandleRequest(
           datagram.subspan(sizeof(header) + sizeof(Ipv4Address)),
@@ -440,12 +492,9 @@ TEST_F(HostAgentTest, IdleHostFollowsTheMapAndRedirects) {
   RunFor(1100ms);
   EXPECT_EQ(agent_->GetStatus().map_version, 2);
   const fastpath::Binding& binding = flow_.binding;
-  const tunnel::Redirect redirect{flow_.attachment.vm, binding.remote_address,
-                                  binding.inside_port, binding.remote_port,
-                                  SliceId{7},          ToNumber(binding.protocol)};
-  SendShardMessage(flow_.attachment, MessageType::kRedirect,
-                   {reinterpret_cast<const uint8_t*>(&redirect), sizeof(tunnel::Redirect)});
-  RunFor(1ms);
+  SendFromVm(flow_.BuildOutboundPacket());
+  TakePackets();
+  SendRedirect(SliceId{7});
   SendFromVm(flow_.BuildOutboundPacket());
   EXPECT_EQ(LoadUnaligned<AttachedHeader>(TakePackets().at(0).data()).hop.slice, SliceId{7});
 
@@ -518,22 +567,76 @@ TEST_F(HostAgentTest, IdleFlowIsNewOnlyAfterItsSessionHasExpired) {
   config_.vm_limits = {.first_packet_rate = 100};
   for (const Protocol protocol : {Protocol::kUdp, Protocol::kIcmp}) {
     StartAgent();
-    const auto count_admitted_flows = [&] {
-      for (uint16_t port = 1; port <= 500; ++port) SendFromVm(BuildPacketFromPort(port, protocol));
-      return TakePackets().size();
-    };
-    EXPECT_EQ(count_admitted_flows(), 100);
-    for (int step = 0; step < 3; ++step) {
-      RunFor(100s);
-      SendFromVm(BuildPacketFromPort(1, protocol));
-    }
-    for (uint16_t port = 1; port <= 100; ++port) {
-      SendReachabilityQuery(BuildPacketFromPort(port, protocol), port > 70 ? 300s : 0s);
-    }
-    RunFor(1s);
-    TakePackets();
-    EXPECT_EQ(count_admitted_flows(), 170);
+    EXPECT_EQ(SendOnFlows(500, {.protocol = protocol}), 100);
+    RunFor(19s);
+    EXPECT_EQ(SendOnFlows(70, {.protocol = protocol}), 70);
+    RunFor(19s);
+    EXPECT_EQ(SendOnFlows(500, {.protocol = protocol}), 170);
   }
+}
+
+TEST_F(HostAgentTest, NextAgentKnowsOnlyTheFlowsOfTheSameAttachment) {
+  config_.vm_limits = {.first_packet_rate = 100};
+  environment_.flow_memory = AllocateFlowMemory();
+  for (const int expected_count : {100, 200}) {
+    StartAgent();
+    EXPECT_EQ(SendOnFlows(300, {.protocol = Protocol::kUdp}), expected_count);
+  }
+  TestFlow moved_flow = flow_;
+  ++moved_flow.attachment.move_counter;
+  CreateAgent();
+  Attach(IssueToken(moved_flow));
+  EXPECT_EQ(SendOnFlows(300, {.protocol = Protocol::kUdp}), 100);
+}
+
+TEST_F(HostAgentTest, FragmentedFirstPacketsCountAsNewFlows) {
+  config_.vm_limits = {.first_packet_rate = 100};
+  for (const Protocol protocol : {Protocol::kUdp, Protocol::kIcmp, Protocol::kTcp}) {
+    StartAgent();
+    EXPECT_EQ(SendOnFlows(300, {.protocol = protocol, .tcp_flags = packet::tcp::kSyn}, 3000), 100);
+  }
+}
+
+TEST_F(HostAgentTest, FirstFragmentWithoutTcpFlagsCountsAsANewFlow) {
+  config_.vm_limits = {.first_packet_rate = 100};
+  StartAgent();
+  packet::PacketSpec spec{.tcp_flags = packet::tcp::kSyn};
+  spec.ip_options.assign(40, 1);
+  EXPECT_EQ(SendOnFlows(300, spec, 0, /*mtu=*/68), 100);
+}
+
+TEST_F(HostAgentTest, FragmentsOfEstablishedFlowsPassAtTheLimit) {
+  config_.vm_limits = {.first_packet_rate = 100};
+  StartAgent();
+  ASSERT_EQ(SendOnFlows(100, {.protocol = Protocol::kUdp}), 100);
+  EXPECT_EQ(SendOnFlows(300, {.protocol = Protocol::kUdp}, 3000), 100);
+  EXPECT_EQ(SendOnFlows(300, {.tcp_flags = packet::tcp::kAck}, 3000), 300);
+}
+
+TEST_F(HostAgentTest, FullShareRefusesAndCountsOnlySyns) {
+  config_.vm_limits.flow_count = 100;
+  StartAgent();
+  EXPECT_EQ(SendOnFlows(300, {.tcp_flags = packet::tcp::kSyn}), 100);
+  EXPECT_EQ(SendOnFlows(300, {.tcp_flags = packet::tcp::kAck}), 300);
+  EXPECT_EQ(SendOnFlows(300, {.protocol = Protocol::kUdp}), 300);
+  EXPECT_EQ(GetDropCount("vm_flow_limit"), 200);
+}
+
+TEST_F(HostAgentTest, NoticeFollowsTheRedirectAndItsAckErasesTheEntry) {
+  SendFromVm(flow_.BuildOutboundPacket({.tcp_flags = packet::tcp::kSyn}));
+  SendRedirect(SliceId{7});
+  RunFor(2s);
+  timeouts_.tcp_opening_ms = 1000;
+  RunFor(1300ms);
+  EXPECT_THAT(notice_slices_, ElementsAre(SliceId{7}));
+  EXPECT_EQ(agent_->GetStatus().flow_count, 0);
+}
+
+TEST_F(HostAgentTest, SupersededAttachmentSendsNoNotice) {
+  SendFromVm(flow_.BuildOutboundPacket({.tcp_flags = packet::tcp::kSyn}));
+  hello_answer_ = MessageType::kSuperseded;
+  RunFor(70s);
+  EXPECT_THAT(notice_slices_, testing::IsEmpty());
 }
 
 TEST_F(HostAgentTest, AnswersToProbesHaveTheirOwnRateLimit) {
@@ -693,13 +796,6 @@ TEST_F(HostReplayTest, ReplaysOnlyTheLatestRequestOfAReusedTuple) {
   SendSegment(packet::tcp::kRst | kAck, 107, 500);
   const PacketBuffer request = SendNextRequest();
   EXPECT_THAT(CrashRouterAndTakeData(), ElementsAre(request));
-}
-
-TEST_F(HostReplayTest, ReplaysNoUnacknowledgedRequestOfAnAbortedConnection) {
-  SendSegment(packet::tcp::kRst | kAck, 107, 500);
-  SendNextRequest();
-  SendSegment(packet::tcp::kRst | kAck, 1007, 5000);
-  EXPECT_THAT(CrashRouterAndTakeData(), testing::IsEmpty());
 }
 
 // Later segments would overtake one that a lookup has to relay.

@@ -6,13 +6,14 @@ namespace shardnat::host {
 namespace {
 
 constexpr uint32_t kMaxRate = 1'000'000'000;
+constexpr uint32_t kMaxFlowCount = 2'000'000;  // One VM gets at most half of the table.
 
 }  // namespace
 
 absl::Status ValidateHostConfig(const HostConfig& config) {
-  if (config.flow_cache_capacity < 2) {
-    return MakeInvalidArgument("flow_cache_capacity is {}, expected at least 2",
-                               config.flow_cache_capacity);
+  if (config.vm_limits.flow_count < 1 || config.vm_limits.flow_count > kMaxFlowCount) {
+    return MakeInvalidArgument("vm_limits.flow_count is {}, expected 1 to {}",
+                               config.vm_limits.flow_count, kMaxFlowCount);
   }
   for (const auto& [name, rate] :
        {std::pair("packet_rate", config.vm_limits.packet_rate),

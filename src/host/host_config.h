@@ -12,10 +12,12 @@
 
 namespace shardnat::host {
 
-// For each VM. A VM may send one second's worth in a burst.
+// For each VM. It may send one second's worth of a rate in a burst.
 struct VmLimits {
   uint32_t packet_rate = 4'000'000;
   uint32_t first_packet_rate = 50'000;  // Of packets that may open a session.
+  // Of entries in the host's table. A finished flow keeps its entry until its session has ended.
+  uint32_t flow_count = 1'000'000;
 };
 
 struct HostConfig {
@@ -27,8 +29,6 @@ struct HostConfig {
   wire::LinkSettings link;
   // Each map but the first is fetched after a random delay of up to this duration.
   Duration map_delay = 0s;
-  // The bound on cached flows. Only flows whose session is not on their home slice are cached.
-  size_t flow_cache_capacity = 262'144;
   VmLimits vm_limits;
 };
 

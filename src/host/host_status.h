@@ -15,6 +15,7 @@ enum class HostCounter : uint8_t {
   kRedirects,
   kAcksWithheld,
   kCopiesWithheld,
+  kCloseNotices,
   kCount
 };
 std::string_view GetName(HostCounter counter);
@@ -24,6 +25,7 @@ enum class HostDrop : uint8_t {
   kSpoofedSource,
   kWrongRecipient,  // A datagram for another attachment of the VM, or for another address.
   kVmRateLimited,
+  kVmFlowLimit,
   kStaleDevicePacket,
   kMalformedPacket,
   kUnsupportedPacket,
@@ -52,8 +54,9 @@ struct VmStatus {
 struct HostStatus {
   bool is_ready = false;  // Has a map, and no attachment is pending.
   MapVersion map_version = 0;
-  size_t cached_flow_count = 0;
-  std::vector<VmStatus> vms;  // Ordered by VM id.
+  size_t flow_count = 0;
+  size_t cached_flow_count = 0;  // Of flows with a redirect.
+  std::vector<VmStatus> vms;     // Ordered by VM id.
   CounterMap counters;
   CounterMap drops;
   wire::LinkSetStatus links;

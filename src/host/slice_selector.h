@@ -3,11 +3,9 @@
 #include <array>
 #include <tuple>
 
-#include "host/flow_cache.h"
 #include "host/map_follower.h"
 #include "packet/packet_view.h"
 #include "tunnel/format.h"
-#include "wire/attachment.h"
 
 namespace shardnat::host {
 
@@ -15,15 +13,11 @@ namespace shardnat::host {
 class SliceSelector {
  public:
   // `maps` must outlive the selector.
-  SliceSelector(const MapFollower& maps, size_t cache_capacity)
-      : maps_(maps), cache_(cache_capacity) {}
+  explicit SliceSelector(const MapFollower& maps) : maps_(maps) {}
 
-  // Returns tunnel::kAnySlice if there is no map.
-  SliceId SelectSlice(TenantId tenant, const packet::PacketView& packet);
-  void HandleRedirect(const wire::Attachment& attachment, const tunnel::Redirect& redirect);
-  // Must be called regularly. Also evicts the flows of the slices that a new map lacks.
-  void EvictIdleFlows(Time now);
-  size_t GetCachedFlowCount() const { return cache_.GetSize(); }
+  // `redirect` is that of the flow's entry. Both return tunnel::kAnySlice if there is no map.
+  SliceId SelectSlice(TenantId tenant, const packet::PacketView& packet, SliceId redirect);
+  SliceId GetHomeSlice(TenantId tenant, Ipv4Address inside, Ipv4Address remote) const;
 
  private:
   struct FragmentedPacket {
@@ -31,14 +25,11 @@ class SliceSelector {
     SliceId slice = tunnel::kAnySlice;
   };
 
-  SliceId GetHomeSlice(const packet::FlowKey& flow) const;
   // All fragments of a packet must meet on one slice, also if the map changes between them.
   SliceId SelectFragmentSlice(const packet::FlowKey& flow, const packet::PacketView& fragment);
 
   const MapFollower& maps_;
-  FlowCache cache_;
   std::array<FragmentedPacket, 1021> recent_packets_{};  // By a hash of the key.
-  MapVersion checked_map_version_ = 0;                   // At the last EvictIdleFlows().
 };
 
 }  // namespace shardnat::host

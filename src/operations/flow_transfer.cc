@@ -7,7 +7,7 @@ namespace {
 
 using nlohmann::json;
 
-constexpr size_t kMaxFlowsPerRequest = 8192;  // Within admin::HttpLimits::body_bytes.
+constexpr size_t kMaxFlowsPerRequest = 4096;  // Within admin::HttpLimits::body_bytes.
 
 absl::StatusOr<json> CallHost(OperatorClient& client, const wire::Attachment& attachment,
                               const std::string& action, json body = {}) {
@@ -62,9 +62,11 @@ absl::Status FinishFlowTransfer(OperatorClient& client, VmRecorder& recorder,
                                 const wire::Attachment* intermediate) {
   ASSIGN_OR_RETURN(json flows, CallHost(client, source, "export"));
   RETURN_IF_ERROR(ImportFlows(client, destination, flows, "admitted_tuples"));
-  // Under an attachment between the two, the VM may have reused the tuples of closed connections.
+  // Under an attachment between the two, the VM may have cancelled a RST. Without etcd, the source
+  // is the latest attachment that hosts and shards know, and the entries' numbers protect reused
+  // tuples.
   const std::optional<store::VmRecord> record = recorder.ReadRecord(source.vm);
-  if (recorder.GetError().ok() && (!record || record->move_counter <= source.move_counter) &&
+  if ((!record || record->move_counter <= source.move_counter) &&
       (intermediate == nullptr || EraseUsedTuples(client, *intermediate, flows).ok())) {
     RETURN_IF_ERROR(ImportFlows(client, destination, flows, "connections"));
   }

@@ -1,7 +1,7 @@
 #pragma once
 
 // Copies what a host agent knows about a moving VM's flows to the agent of its next attachment.
-// A move works without that, as it must with an agent of release 0.5.0.
+// A move works without that, but the sessions of finished flows then last until they are idle.
 
 #include "operations/operator_client.h"
 #include "operations/vm_recorder.h"

@@ -7,14 +7,13 @@
 #include <span>
 
 #include "absl/status/statusor.h"
-#include "host/admitted_flow_table.h"
-#include "host/connection_table.h"
+#include "host/flow_memory.h"
 #include "io/tun_device.h"
 #include "os/file_descriptor.h"
 
 namespace shardnat::server {
 
-// The entries of a host agent's tables, in a memory file that outlives its process.
+// A host agent's flow table, in a sparse memory file that outlives its process.
 //
 // A table that has missed another agent's packets would report live connections as closed. So the
 // file also counts the packets that were read from each VM's device, as the kernel does.
@@ -23,15 +22,15 @@ struct ConnectionMemory {
     VmId vm{};
     uint64_t packet_count = 0;
   };
-  struct Tables {
-    // Increment it with every change of an entry, a key or the hash.
-    static constexpr uint32_t kFormatVersion = 7;
+  // The flow table follows it.
+  struct Header {
+    // Increment it with every change of this struct or of the table's memory.
+    static constexpr uint32_t kFormatVersion = 8;
 
     uint32_t format_version = 0;
-    std::array<host::ConnectionTable::Entry, 262'144> connections;
-    std::array<host::AdmittedFlowTable::Entry, 262'144> admitted_flows;
     std::array<DeviceReads, 32'768> reads_by_descriptor;
   };
+  static constexpr uint32_t kFlowCapacity = 1 << 22;
 
   // Keeps only the connections of the VMs whose recorded read count matches `kernel_read_counts`.
   // Must precede the first TrackReads().
@@ -40,7 +39,8 @@ struct ConnectionMemory {
   void TrackReads(VmId vm, io::TunDevice& device) const;
 
   os::FileDescriptor file;
-  std::shared_ptr<Tables> tables;
+  std::shared_ptr<Header> header;
+  host::FlowMemory flows;
 };
 
 // Creates the file `path` unless it exists in this format. Fails unless it is in a tmpfs, because

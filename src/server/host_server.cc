@@ -13,8 +13,6 @@ namespace {
 constexpr uint16_t kDefaultPort =
     7398;  // Below the ports of a shard or router on the same machine.
 constexpr Duration kDiskPollInterval = 5ms;
-// 1 MiB. At 10 Gbit/s, that is ten times the full segments that arrive before a router replays.
-constexpr size_t kDeliveryHistoryCapacity = 65'536;
 
 // Returns the ids of the entries of `vms` that are not in `old_vms`.
 std::set<VmId> FindChangedVms(const std::vector<config::VmConfig>& old_vms,
@@ -99,9 +97,7 @@ absl::Status HostServer::StartAgent() {
           .listen = config.node.listen,
           .send_clock_offset = send_clock_->GetOffset(),
           .report_send_clock_offset = [this](Duration offset) { send_clock_->SetOffset(offset); },
-          .connection_entries = connection_memory_.tables->connections,
-          .admitted_flow_entries = connection_memory_.tables->admitted_flows,
-          .delivery_history_capacity = kDeliveryHistoryCapacity},
+          .flow_memory = connection_memory_.flows},
       Random::CreateFromEntropy(), worker->GetSender(), GetEventSink(), vm_switch);
   ASSIGN_OR_RETURN(devices_, OpenDevices(changes_.ApplyTo(config.vms), /*required_vms=*/{}));
   inherited_descriptors_.clear();

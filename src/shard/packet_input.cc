@@ -192,7 +192,7 @@ std::optional<SliceInput> PacketInput::AnswerHostMessage(Time now, Bytes datagra
     });
   } else if (is_current) {
     const tunnel::FlowTimeouts timeouts =
-        slice::GetFlowTimeouts(config_.slice.nat.timeouts, tenants_, sender->attachment.tenant);
+        slice::GetFlowTimeouts(config_.slice.nat, tenants_, sender->attachment.tenant);
     hosts_.SendToHost(now, *sender, MessageType::kAccepted, wire::EncodeRecord(timeouts));
   } else {
     hosts_.SendToHost(now, *sender, MessageType::kSuperseded, {});

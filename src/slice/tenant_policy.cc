@@ -34,18 +34,20 @@ nat::TimeoutPolicy BuildTimeoutPolicy(const nat::IdleTimeouts& defaults,
   return policy;
 }
 
-tunnel::FlowTimeouts GetFlowTimeouts(const nat::IdleTimeouts& defaults, const TenantTable& tenants,
+tunnel::FlowTimeouts GetFlowTimeouts(const nat::Settings& settings, const TenantTable& tenants,
                                      TenantId tenant) {
   const store::TenantRecord* record = tenants.Find(tenant);
   const nat::IdleTimeouts timeouts =
-      record == nullptr ? defaults : ApplyTimeoutOverrides(defaults, record->settings);
+      record == nullptr ? settings.timeouts
+                        : ApplyTimeoutOverrides(settings.timeouts, record->settings);
   return {.tcp_opening_ms = ToMillisecondCount(timeouts.tcp_opening),
           .tcp_closed_ms = ToMillisecondCount(timeouts.tcp_closed),
           .tcp_half_closed_ms = ToMillisecondCount(timeouts.tcp_half_closed),
           .answered_dns_ms = ToMillisecondCount(std::min(timeouts.answered_dns, timeouts.udp)),
           .tcp_established_ms = ToMillisecondCount(timeouts.tcp_established),
           .udp_ms = ToMillisecondCount(timeouts.udp),
-          .icmp_ms = ToMillisecondCount(timeouts.icmp)};
+          .icmp_ms = ToMillisecondCount(timeouts.icmp),
+          .outage_extension_ms = ToMillisecondCount(settings.outage_extension)};
 }
 
 nat::IdleTimeouts GetLongestTimeouts(const nat::TimeoutPolicy& policy) {

@@ -16,7 +16,7 @@ nat::TimeoutPolicy BuildTimeoutPolicy(const nat::IdleTimeouts& defaults,
                                       const TenantTable& tenants);
 
 // The timeouts that BuildTimeoutPolicy() gives `tenant`, for its hosts.
-tunnel::FlowTimeouts GetFlowTimeouts(const nat::IdleTimeouts& defaults, const TenantTable& tenants,
+tunnel::FlowTimeouts GetFlowTimeouts(const nat::Settings& settings, const TenantTable& tenants,
                                      TenantId tenant);
 
 // Returns the maximum of each timeout over all tenants.

@@ -52,6 +52,7 @@ struct FlowTimeouts {
   uint32_t tcp_established_ms = 0;
   uint32_t udp_ms = 0;
   uint32_t icmp_ms = 0;
+  uint32_t outage_extension_ms = 0;  // The most by which outages delay those three.
 
   bool operator==(const FlowTimeouts&) const = default;
 };

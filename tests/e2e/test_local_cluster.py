@@ -166,10 +166,10 @@ def test_state_directory_may_be_long_and_contain_any_character(tmp_path, cleanup
 
 
 def test_settings_reach_only_their_nodes(start_cluster):
-    cluster = start_cluster(shards=2, settings={"placement.flow_cache_capacity": 4096,
+    cluster = start_cluster(shards=2, settings={"vm_limits.flow_count": 4096,
                                                 "shard-1:log.level": "error"})
     processes = set(list_processes(cluster))  # A host agent's child has the same command line.
-    assert [" host run " in line for line in processes if "capacity=4096" in line] == [True, True]
+    assert [" host run " in line for line in processes if "flow_count=4096" in line] == [True, True]
     assert ["/shard-1/" in line for line in processes if "log.level" in line] == [True]
 
 

@@ -1,0 +1,153 @@
+#pragma once
+
+// All that a host knows about one flow of a VM, and what each packet does to it.
+
+#include <cstdint>
+
+#include "host/datapath/dns_exchange.h"
+#include "host/datapath/tcp_connection.h"
+#include "packet/flow_types.h"
+#include "tunnel/format.h"
+
+namespace shardnat::host {
+
+// Identifies an attachment. A VM that has returned from another host may have reused its tuples.
+enum class AttachmentKey : uint64_t {};
+
+constexpr AttachmentKey MakeAttachmentKey(VmId vm, uint32_t move_counter) {
+  return AttachmentKey{uint64_t{ToNumber(vm)} << 32 | move_counter};
+}
+constexpr VmId GetVmId(AttachmentKey key) { return static_cast<VmId>(ToNumber(key) >> 32); }
+constexpr uint32_t GetMoveCounter(AttachmentKey key) { return ToNumber(key) & UINT32_MAX; }
+
+// The remote address and both ports. For a ping, the inside port is the identifier.
+enum class Tuple : uint64_t {};
+
+constexpr Tuple MakeTuple(uint16_t inside_port, Endpoint remote) {
+  return Tuple{uint64_t{remote.address.value} << 32 | uint64_t{remote.port} << 16 | inside_port};
+}
+constexpr uint16_t GetInsidePort(Tuple tuple) { return static_cast<uint16_t>(ToNumber(tuple)); }
+constexpr Endpoint GetRemote(Tuple tuple) {
+  return {{static_cast<uint32_t>(ToNumber(tuple) >> 32)},
+          static_cast<uint16_t>(ToNumber(tuple) >> 16)};
+}
+
+struct FlowId {
+  AttachmentKey attachment{};
+  Tuple tuple{};
+  packet::Protocol protocol{};  // 0 in a free entry.
+
+  bool IsTcp() const { return protocol == packet::Protocol::kTcp; }
+  bool IsDns() const {
+    return protocol == packet::Protocol::kUdp && GetRemote(tuple).port == packet::udp::kDnsPort;
+  }
+  bool operator==(const FlowId&) const = default;
+};
+
+// The fields of a packet, or of its first fragment, that an entry needs.
+struct FlowPacket {
+  FlowId id;
+  TcpSegment segment;
+  uint16_t dns_id = 0;
+  bool has_header = true;  // False if the packet is too short for `segment` or `dns_id`.
+  bool is_copy = false;    // Only for a delivery.
+
+  // For an outbound packet.
+  bool MayBeSyn() const { return id.IsTcp() && (!has_header || segment.IsInitialSyn()); }
+};
+
+struct PacketTime {
+  tunnel::CoarseTime now = 0;
+  uint64_t connection_counter = 0;  // tunnel::ToConnectionCounter() of the send clock.
+};
+
+// Invariant: no SYN or DNS query carries a number for which a notice has been sent.
+struct FlowEntry {
+  // A VM's segment that comes this long after the flow's last packet has not waited behind that.
+  static constexpr tunnel::CoarseTime kMinPause = 4;
+
+  bool IsFree() const { return id.protocol == packet::Protocol{}; }
+  bool HasRedirect() const { return redirect != tunnel::kAnySlice; }
+
+  FlowPhase GetPhase() const {
+    if (id.IsTcp()) return tcp.GetPhase();
+    return dns.IsAnswered() ? FlowPhase::kAnsweredDns : FlowPhase::kOpen;
+  }
+
+  // Returns the marks for the packet's datagrams.
+  tunnel::PacketMarks TrackOutbound(const FlowPacket& packet, PacketTime time) {
+    const bool is_after_pause = RecordPacketTime(time.now);
+    if (packet.MayBeSyn()) {
+      if (!packet.has_header) tcp = {};
+      const SynKind kind = packet.has_header ? tcp.TrackSyn(packet.segment) : SynKind::kNew;
+      if (kind != SynKind::kRetransmission || NeedsNextNumber()) {
+        TakeNextNumber(time);
+        follows_close = kind == SynKind::kAfterClose;
+      }
+      redirect = tunnel::kAnySlice;
+      return {.connection_number = number, .is_previous_closed = follows_close};
+    }
+    if (id.IsTcp()) {
+      tcp.TrackOutbound(packet.segment, is_after_pause);
+      return {.is_first_data = tcp.IsFirstData(packet.segment)};
+    }
+    if (!id.IsDns()) return {};
+    if (notice_count != 0) dns = {};
+    if (NeedsNextNumber()) TakeNextNumber(time);
+    dns.TrackQuery(packet.has_header, packet.dns_id);
+    return {.connection_number = number};
+  }
+
+  // Returns false if the VM must not get the packet.
+  bool TrackInbound(const FlowPacket& packet, tunnel::CoarseTime now) {
+    const bool is_after_pause = RecordPacketTime(now);
+    if (!packet.has_header) return true;
+    if (id.IsTcp()) return tcp.TrackInbound(packet.segment, packet.is_copy, is_after_pause);
+    dns.TrackResponse(packet.dns_id);
+    return true;
+  }
+
+  FlowId id;
+  tunnel::ConnectionNumber number;  // An imported entry keeps that of its earlier attachment.
+  tunnel::CoarseTime last_packet_time = 0;
+  SliceId redirect = tunnel::kAnySlice;  // The slice with the session, if that is not the home.
+  uint8_t notice_count = 0;              // Sent for this number. It saturates.
+  bool follows_close = false;
+  union {
+    TcpConnection tcp{};
+    DnsExchange dns;  // Unless `id.IsTcp()`. It tracks nothing unless `id.IsDns()`.
+  };
+
+ private:
+  // Returns whether the flow has paused.
+  bool RecordPacketTime(tunnel::CoarseTime now) {
+    const bool has_paused = now - last_packet_time >= kMinPause;
+    last_packet_time = now;
+    return has_paused;
+  }
+
+  // A packet can carry only a number of its own attachment.
+  bool NeedsNextNumber() const {
+    return notice_count != 0 || number.move_counter != GetMoveCounter(id.attachment);
+  }
+
+  // Numbers are compared only within a tuple, and an entry outlasts its number's clock reading.
+  void TakeNextNumber(PacketTime time) {
+    const uint64_t counter = number.GetCounter() + 1;
+    number = tunnel::ConnectionNumber::Make(
+        GetMoveCounter(id.attachment),
+        counter > time.connection_counter ? counter : time.connection_counter);
+    notice_count = 0;
+  }
+};
+
+inline FlowEntry MakeFlowEntry(const FlowId& id, PacketTime time) {
+  FlowEntry entry{.id = id,
+                  .number = tunnel::ConnectionNumber::Make(GetMoveCounter(id.attachment),
+                                                           time.connection_counter),
+                  .last_packet_time = time.now};
+  if (!id.IsTcp()) entry.dns = {};
+  return entry;
+}
+
+}  // namespace shardnat::host

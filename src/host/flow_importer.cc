@@ -1,0 +1,110 @@
+#include "host/flow_importer.h"
+
+#include "base/bytes.h"
+
+namespace shardnat::host {
+namespace {
+
+// Increment it with every change of TcpConnection or DnsExchange. Other versions are not imported.
+constexpr uint32_t kSerializedFlowVersion = 1;
+constexpr size_t kStateIndex = 4;
+static_assert(sizeof(DnsExchange) <= sizeof(TcpConnection) &&
+              sizeof(TcpConnection) <= sizeof(SerializedFlow) - kStateIndex * sizeof(uint32_t));
+
+// A VM answers before so many segments have arrived, which creates an entry.
+constexpr size_t kMaxLoggedPacketCount = 16;
+constexpr size_t kMaxLoggedFlowCount = 131'072;
+
+constexpr uint32_t MakeFormatWord(packet::Protocol protocol) {
+  return kSerializedFlowVersion << 8 | ToNumber(protocol);
+}
+
+SerializedFlow SerializeFlow(const FlowEntry& entry) {
+  SerializedFlow words{MakeFormatWord(entry.id.protocol), entry.number.move_counter,
+                       entry.number.counter_high, entry.number.counter_low};
+  auto* state = reinterpret_cast<uint8_t*>(&words[kStateIndex]);
+  entry.id.IsTcp() ? StoreUnaligned(state, entry.tcp) : StoreUnaligned(state, entry.dns);
+  return words;
+}
+
+}  // namespace
+
+ExportedFlows ExportFlows(const FlowStore& flows, AttachmentKey attachment, bool has_ended) {
+  ExportedFlows exported;
+  flows.VisitEntries([&](const FlowEntry& entry) {
+    if (entry.id.attachment != attachment) return;
+    if (!entry.id.IsTcp() && !entry.dns.IsTracking()) {
+      exported.admitted_tuples.push_back(ToNumber(entry.id.tuple));
+    } else if (has_ended) {
+      exported.connections.emplace_back(ToNumber(entry.id.tuple), SerializeFlow(entry));
+    }
+  });
+  return exported;
+}
+
+void FlowImporter::StartImport(Time now, AttachmentKey attachment) {
+  imports_[attachment].deadline = now + kImportTimeout;
+}
+
+void FlowImporter::RecordPacketWithoutEntry(const FlowPacket& packet, packet::Direction direction) {
+  const auto import = imports_.find(packet.id.attachment);
+  if (import == imports_.end() || import->second.logs.size() == kMaxLoggedFlowCount) return;
+  PacketLog& log = import->second.logs[{packet.id.tuple, packet.id.protocol}];
+  if (log.size() < kMaxLoggedPacketCount) log.emplace_back(packet, direction);
+}
+
+void FlowImporter::ImportFlows(Time now, AttachmentKey attachment, const ExportedFlows& exported) {
+  for (const uint64_t number : exported.admitted_tuples) {
+    const Tuple tuple{number};
+    const FlowId id{attachment, tuple,
+                    GetRemote(tuple).port == 0 ? packet::Protocol::kIcmp : packet::Protocol::kUdp};
+    if (flows_.FindEntry(id) != nullptr) continue;
+    FlowEntry entry = MakeFlowEntry(id, {.now = ToCoarseTime(now)});
+    entry.dns.GiveUp();
+    flows_.StoreEntry(entry);
+  }
+  const auto import = imports_.find(attachment);
+  if (import == imports_.end()) return;
+  for (const ExportedConnection& connection : exported.connections) {
+    ImportConnection(now, attachment, import->second, connection);
+  }
+}
+
+void FlowImporter::ImportConnection(Time now, AttachmentKey attachment, const Import& import,
+                                    const ExportedConnection& connection) {
+  const auto& [tuple, words] = connection;
+  const bool is_tcp = words[0] == MakeFormatWord(packet::Protocol::kTcp);
+  if (!is_tcp && words[0] != MakeFormatWord(packet::Protocol::kUdp)) return;
+  const FlowId id{attachment, Tuple{tuple},
+                  is_tcp ? packet::Protocol::kTcp : packet::Protocol::kUdp};
+  const PacketTime time{.now = ToCoarseTime(now)};
+  FlowEntry entry = MakeFlowEntry(id, time);
+  entry.number = {words[1], words[2], words[3]};
+  const auto* state = reinterpret_cast<const uint8_t*>(&words[kStateIndex]);
+  if (is_tcp) {
+    entry.tcp = LoadUnaligned<TcpConnection>(state);
+  } else {
+    entry.dns = LoadUnaligned<DnsExchange>(state);
+  }
+  if (const auto log = import.logs.find({id.tuple, id.protocol}); log != import.logs.end()) {
+    for (const auto& [packet, direction] : log->second) {
+      if (direction == packet::Direction::kOutbound) {
+        entry.TrackOutbound(packet, time);
+      } else {
+        entry.TrackInbound(packet, time.now);
+      }
+    }
+  }
+  const FlowEntry* existing = flows_.FindEntry(id);
+  if (existing == nullptr) return flows_.StoreEntry(entry);
+  if (!is_tcp) return;
+  FlowEntry merged = *existing;
+  merged.tcp.MergeEarlierState(entry.tcp);
+  flows_.StoreEntry(merged);
+}
+
+void FlowImporter::ExpireImports(Time now) {
+  std::erase_if(imports_, [&](const auto& entry) { return now >= entry.second.deadline; });
+}
+
+}  // namespace shardnat::host

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <map>
+#include <span>
+#include <vector>
+
+#include "base/outage_history.h"
+#include "host/flow_store.h"
+
+namespace shardnat::host {
+
+// Applies the timeouts to a host's flow entries. It sends the notice of a finished flow until a
+// shard acknowledges it, and erases an entry then, or once it is idle. See tunnel/close_notice.h.
+class FlowScanner {
+ public:
+  class Delegate {
+   public:
+    virtual ~Delegate() = default;
+    // Whether `attachment` is the current one of a VM of this host.
+    virtual bool HasAttachment(AttachmentKey attachment) const = 0;
+    // The attachment of `entry` is current.
+    virtual SliceId SelectNoticeSlice(const FlowEntry& entry) = 0;
+    virtual void SendNotices(Time now, VmId vm, SliceId slice,
+                             std::span<const tunnel::CloseNotice> notices) = 0;
+  };
+
+  // The entries of an attachment that is not current stay this long, for the steps of a move.
+  static constexpr Duration kReleaseDelay = 60s;
+
+  // The references must outlive the scanner.
+  FlowScanner(FlowStore& flows, const OutageHistory& outages, Duration max_packet_age,
+              Delegate& delegate)
+      : flows_(flows), outages_(outages), max_packet_age_(max_packet_age), delegate_(delegate) {}
+
+  void SetTimeouts(AttachmentKey attachment, const tunnel::FlowTimeouts& timeouts);
+  // Must follow the end of an attachment.
+  void CheckAllEntries() { is_full_pass_due_ = true; }
+  void HandleAck(AttachmentKey attachment, const tunnel::CloseNotice& ack);
+
+  // Does a bounded amount of work. Returns the time of the next call.
+  Time Poll(Time now);
+
+ private:
+  // Returns the time of the entry's next check, or nothing if it must be erased.
+  std::optional<Time> CheckEntry(Time now, FlowIndex index);
+  void QueueNotice(FlowIndex index);
+  void SuspendNoticesAfterAbsence(Time now);
+  void FlushNotices(Time now);
+
+  FlowStore& flows_;
+  const OutageHistory& outages_;
+  const Duration max_packet_age_;
+  Delegate& delegate_;
+
+  FlowIndex next_index_ = 1;  // In the current pass.
+  Time next_step_time_ = Time::min();
+  bool is_full_pass_ = false;  // It ignores the entries' check times.
+  bool is_full_pass_due_ = false;
+  Time suspension_end_ = Time::min();
+  std::map<std::pair<VmId, SliceId>, std::vector<tunnel::CloseNotice>> notices_;  // Of one step.
+  size_t notice_count_ = 0;
+};
+
+}  // namespace shardnat::host

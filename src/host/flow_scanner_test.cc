@@ -1,0 +1,244 @@
+#include "host/flow_scanner.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "host/flow_importer.h"
+
+namespace shardnat::host {
+namespace {
+
+using packet::Protocol;
+using tunnel::CloseNotice;
+namespace tcp = packet::tcp;
+
+constexpr tunnel::FlowTimeouts kTimeouts{.tcp_opening_ms = 60'000,
+                                         .tcp_closed_ms = 10'000,
+                                         .answered_dns_ms = 5000,
+                                         .tcp_established_ms = 600'000,
+                                         .udp_ms = 300'000,
+                                         .icmp_ms = 30'000,
+                                         .outage_extension_ms = 60'000};
+constexpr Duration kMaxLateness = 300ms;
+
+class FlowScannerTest : public testing::Test, FlowScanner::Delegate {
+ protected:
+  FlowScannerTest() { StartAgent(); }
+
+  void StartAgent() {
+    flows_.emplace(memory_, 1'000'000, 1);
+    scanner_.emplace(*flows_, outages_, 900ms, static_cast<FlowScanner::Delegate&>(*this));
+    scanner_->SetTimeouts(attachment_, kTimeouts);
+  }
+  FlowId MakeId(Protocol protocol, uint16_t remote_port) const {
+    return {attachment_, MakeTuple(inside_port_, {{1}, remote_port}), protocol};
+  }
+  tunnel::PacketMarks SendPacket(const FlowPacket& packet) {
+    const PacketTime time{ToCoarseTime(now_),
+                          tunnel::ToConnectionCounter(now_.time_since_epoch().count())};
+    return flows_->TrackOutbound(packet, time, [](bool) { return true; }).marks;
+  }
+  tunnel::PacketMarks SendSyn() {
+    return SendPacket({MakeId(Protocol::kTcp, 443), {99, 100, 0, 0, tcp::kSyn}});
+  }
+  void DeliverSegment(const TcpSegment& segment) {
+    flows_->TrackInbound(now_, {MakeId(Protocol::kTcp, 443), segment});
+  }
+  tunnel::PacketMarks OpenConnection() {
+    const tunnel::PacketMarks marks = SendSyn();
+    DeliverSegment({499, 500, 100, 0, tcp::kSyn | tcp::kAck});
+    SendPacket({MakeId(Protocol::kTcp, 443), {100, 100, 500, 0, tcp::kAck}});
+    return marks;
+  }
+  tunnel::PacketMarks OpenAndResetConnection() {
+    const tunnel::PacketMarks marks = OpenConnection();
+    DeliverSegment({500, 500, 0, 0, tcp::kRst});
+    return marks;
+  }
+  tunnel::PacketMarks SendQuery(uint16_t id) {
+    return SendPacket({.id = MakeId(Protocol::kUdp, 53), .dns_id = id});
+  }
+  void DeliverResponse(uint16_t id) {
+    flows_->TrackInbound(now_, {.id = MakeId(Protocol::kUdp, 53), .dns_id = id});
+  }
+
+  // Returns the notices of that time.
+  std::vector<CloseNotice> RunFor(Duration duration) {
+    const Time end = now_ + duration;
+    while (now_ < end) now_ = std::min(end, scanner_->Poll(now_));
+    return std::exchange(notices_, {});
+  }
+  CloseNotice ExpectNoticeAfter(Duration timeout) {
+    EXPECT_TRUE(RunFor(timeout).empty());
+    const std::vector<CloseNotice> notices = RunFor(kMaxLateness);
+    EXPECT_EQ(notices.size(), 1);
+    return notices.empty() ? CloseNotice() : notices.front();
+  }
+  uint32_t GetEntryCount() const { return flows_->table().header().entry_count; }
+
+  Time now_{1000s};
+  AttachmentKey attachment_ = MakeAttachmentKey(VmId{1}, 7);
+  uint16_t inside_port_ = 1;
+  const FlowMemory memory_ = AllocateFlowMemory();
+  OutageHistory outages_;
+  std::optional<FlowStore> flows_;
+  std::optional<FlowScanner> scanner_;
+  size_t datagram_count_ = 0;
+
+ private:
+  bool HasAttachment(AttachmentKey attachment) const override { return attachment == attachment_; }
+  SliceId SelectNoticeSlice(const FlowEntry& /*entry*/) override { return {}; }
+  void SendNotices(Time /*now*/, VmId /*vm*/, SliceId /*slice*/,
+                   std::span<const CloseNotice> notices) override {
+    EXPECT_LE(notices.size(), tunnel::kMaxCloseNoticeCount);
+    ++datagram_count_;
+    notices_.insert(notices_.end(), notices.begin(), notices.end());
+  }
+
+  std::vector<CloseNotice> notices_;
+};
+
+TEST_F(FlowScannerTest, RepeatsANoticeUntilItsAckAlsoAfterARestart) {
+  const tunnel::PacketMarks marks = OpenAndResetConnection();
+  const CloseNotice notice = ExpectNoticeAfter(10s);
+  EXPECT_EQ(notice.connection_number, marks.connection_number);
+  EXPECT_EQ(RunFor(4s), std::vector(3, notice));
+  StartAgent();
+  EXPECT_EQ(RunFor(9s), std::vector(3, notice));
+  scanner_->HandleAck(attachment_, notice);
+  EXPECT_EQ(GetEntryCount(), 0);
+  EXPECT_TRUE(RunFor(20s).empty());
+}
+
+TEST_F(FlowScannerTest, LateAckErasesNoLaterConnection) {
+  OpenAndResetConnection();
+  const CloseNotice notice = ExpectNoticeAfter(10s);
+  const tunnel::PacketMarks marks = OpenAndResetConnection();
+  EXPECT_GT(marks.connection_number, notice.connection_number);
+  EXPECT_TRUE(marks.is_previous_closed);
+  ExpectNoticeAfter(10s);
+  scanner_->HandleAck(attachment_, notice);
+  EXPECT_EQ(GetEntryCount(), 1);
+}
+
+TEST_F(FlowScannerTest, SynAfterTheNoticeOfItsAbandonedConnectHasANewNumber) {
+  SendSyn();
+  RunFor(30s);
+  SendSyn();
+  const CloseNotice notice = ExpectNoticeAfter(60s);
+  const tunnel::PacketMarks marks = SendSyn();
+  EXPECT_GT(marks.connection_number, notice.connection_number);
+  EXPECT_FALSE(marks.is_previous_closed);
+}
+
+TEST_F(FlowScannerTest, IdleFlowsGetNoNoticeAndLoseTheirEntries) {
+  OpenConnection();
+  SendPacket({.id = MakeId(Protocol::kUdp, 443)});
+  SendPacket({.id = MakeId(Protocol::kIcmp, 0)});
+  const Time start = now_;
+  for (const Duration timeout : {30s, 300s, 600s}) {
+    EXPECT_TRUE(RunFor(start + timeout - now_).empty());
+    const uint32_t entry_count = GetEntryCount();
+    EXPECT_TRUE(RunFor(kMaxLateness).empty());
+    EXPECT_EQ(GetEntryCount(), entry_count - 1);
+  }
+}
+
+TEST_F(FlowScannerTest, HalfClosedTimeoutAppliesToExistingConnectionsOnceItIsSet) {
+  OpenConnection();
+  SendPacket({MakeId(Protocol::kTcp, 443), {100, 101, 500, 0, tcp::kFin | tcp::kAck}});
+  EXPECT_TRUE(RunFor(100s).empty());
+  tunnel::FlowTimeouts timeouts = kTimeouts;
+  timeouts.tcp_half_closed_ms = 120'000;
+  scanner_->SetTimeouts(attachment_, timeouts);
+  ExpectNoticeAfter(20s);
+}
+
+TEST_F(FlowScannerTest, NoticeWaitsUntilNoSynCanBeInFlight) {
+  tunnel::FlowTimeouts timeouts = kTimeouts;
+  timeouts.tcp_closed_ms = 1;
+  scanner_->SetTimeouts(attachment_, timeouts);
+  OpenAndResetConnection();
+  ExpectNoticeAfter(900ms);
+}
+
+TEST_F(FlowScannerTest, DnsFlowEndsOnlyOnceEveryQueryHasItsResponse) {
+  const tunnel::PacketMarks marks = SendQuery(1);
+  EXPECT_EQ(SendQuery(2), marks);
+  for (const uint16_t id : {1, 1, 3}) DeliverResponse(id);
+  EXPECT_TRUE(RunFor(20s).empty());
+  DeliverResponse(2);
+  EXPECT_EQ(ExpectNoticeAfter(5s).connection_number, marks.connection_number);
+  EXPECT_GT(SendQuery(1).connection_number, marks.connection_number);
+  EXPECT_TRUE(RunFor(20s).empty());
+}
+
+TEST_F(FlowScannerTest, DnsFlowWithARepeatedIdOrManyQueriesGetsNoNotice) {
+  for (const int id_step : {0, 1}) {
+    ++inside_port_;
+    for (int index = 0; index < (id_step == 0 ? 2 : DnsExchange::kMaxQueryCount + 1); ++index) {
+      SendQuery(index * id_step);
+      DeliverResponse(index * id_step);
+    }
+  }
+  EXPECT_TRUE(RunFor(400s).empty());
+}
+
+TEST_F(FlowScannerTest, OnlyTheNextHostSendsTheNoticesOfAMovedVm) {
+  const tunnel::PacketMarks marks = OpenAndResetConnection();
+  SendQuery(1);
+  DeliverResponse(1);
+  const AttachmentKey previous = std::exchange(attachment_, MakeAttachmentKey(VmId{1}, 8));
+  scanner_->CheckAllEntries();
+  scanner_->SetTimeouts(attachment_, kTimeouts);
+  EXPECT_TRUE(RunFor(20s).empty());
+
+  FlowImporter importer(*flows_);
+  importer.StartImport(now_, attachment_);
+  importer.ImportFlows(now_, attachment_, ExportFlows(*flows_, previous, /*has_ended=*/true));
+  scanner_->HandleAck(attachment_, ExpectNoticeAfter(5s));
+  const CloseNotice notice = ExpectNoticeAfter(5s - kMaxLateness);
+  EXPECT_EQ(notice.connection_number, marks.connection_number);
+  scanner_->HandleAck(attachment_, notice);
+  EXPECT_GT(SendSyn().connection_number, notice.connection_number);
+  RunFor(FlowScanner::kReleaseDelay - 20s);
+  EXPECT_EQ(GetEntryCount(), 1);
+}
+
+TEST_F(FlowScannerTest, AgentThatWasAbsentWaitsForThePacketsThatItHasLost) {
+  OpenAndResetConnection();
+  RunFor(1s);
+  now_ += 30s;
+  StartAgent();
+  ExpectNoticeAfter(10s - 100ms);
+}
+
+TEST_F(FlowScannerTest, OutageDelaysTheExpiryOfAnEntry) {
+  SendPacket({.id = MakeId(Protocol::kIcmp, 0)});
+  for (int second = 0; second < 20; ++second) {
+    RunFor(1s);
+    outages_.RecordOutage(now_);
+  }
+  RunFor(29s);
+  EXPECT_EQ(GetEntryCount(), 1);
+  RunFor(2s);
+  EXPECT_EQ(GetEntryCount(), 0);
+}
+
+TEST_F(FlowScannerTest, SpreadsAndBatchesTheNoticesOfManyConnections) {
+  constexpr size_t kCount = 30'000;
+  for (; inside_port_ <= kCount; ++inside_port_) OpenAndResetConnection();
+  EXPECT_TRUE(RunFor(10s).empty());
+  std::set<uint16_t> ports;
+  for (int step = 0; step < 60; ++step) {
+    const std::vector<CloseNotice> notices = RunFor(10ms);
+    EXPECT_LE(notices.size(), 1280);
+    for (const CloseNotice& notice : notices) ports.insert(notice.inside_port);
+  }
+  EXPECT_EQ(ports.size(), kCount);
+  EXPECT_LT(datagram_count_, kCount / 20);
+}
+
+}  // namespace
+}  // namespace shardnat::host
