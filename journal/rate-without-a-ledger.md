@@ -6,7 +6,7 @@ Flows admitted in 10 s of silence, at a limit of 100 a second, with 1,000 a seco
 
 | Rule | Admitted |
 |---|---|
-| Each slice applies the whole rate | All |
+| Each slice applies the whole rate | 9,960 |
 | An equal part for each slice | Not run. A tenant that uses one slice would get 1/16 of its limit |
 | The slice's recent rate, or an equal part if that is more | 1,722, because the ledger had served the slices unevenly, and those that it had starved got a part on top |
 | The same, with the equal part scaled by the last known level of the ledger's bucket (chosen) | 900 to 1,300, the test's bounds |

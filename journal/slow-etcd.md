@@ -15,6 +15,9 @@ The watch's probes (1 s), a relay through another shard (500 ms) and the command
 grows by three times its latency. The measurement repeats until it is fast or fails, and either resets the timeouts. It is a write because
 a read is slow only while it waits behind one. The relay, which has no client, uses the latency of its last answer, also of a late one.
 
+**Result.** With 600 ms for each fsync of three members, an independent client's requests took about 3 s. After a crash, the longest stall of an established flow
+was 30 ms, and 10 of 787 connects failed, which had started within 2 s of the crash (one run).
+
 **What stays.** A single `shardnat status` ends before it has a measurement, and so reports that etcd did not answer within its 600 ms.
 A lease is renewed by one read at a time, so it lapses if a read takes over about half of `failover.lease`.
 

@@ -61,7 +61,10 @@ void StoreService::SubmitTransaction(Node client, store::Transaction transaction
   const auto request =
       std::make_shared<Request>(Request{std::move(transaction), std::move(handler)});
   ++world_.counters()["store_requests"];
-  world_.ScheduleAfter(request_timeout_, [request] { request->Finish({}); });
+  const auto client_timeout = client_timeouts_.find(client);
+  world_.ScheduleAfter(
+      client_timeout == client_timeouts_.end() ? request_timeout_ : client_timeout->second,
+      [request] { request->Finish({}); });
 
   const auto execute_request = [this, client, request, restore_count = restore_count_] {
     if (restore_count != restore_count_) return;  // A restore closes all connections.

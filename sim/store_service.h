@@ -30,6 +30,9 @@ class StoreService {
   // Calls `handler` exactly once, with the response or after the request timeout.
   void SubmitTransaction(Node client, store::Transaction transaction, ResultHandler handler);
 
+  // Overrides the request timeout of one client.
+  void SetRequestTimeout(Node client, Duration timeout) { client_timeouts_[client] = timeout; }
+
   // Returns the current state, and later calls `handler` with newer ones. A watch may skip states,
   // and catches up after lost events.
   store::ClusterStatePointer StartWatch(Node client, StateHandler handler);
@@ -67,6 +70,7 @@ class StoreService {
   World& world_;
   Network& network_;
   Duration request_timeout_;
+  std::map<Node, Duration> client_timeouts_;
   std::function<void()> change_handler_;
 
   store::MemoryStore store_;

@@ -27,9 +27,9 @@ TEST_P(FailureDomainTest, BuddiesMoveToTheOnlyShardOfAFailedDomainThatReturns) {
 }
 
 TEST(DomainRestartTest, NoFlowIsLostIfTwoDomainsRestartInTurnWithinTheHoldDown) {
-  OwnershipScenario sim({.shards_per_failure_domain = 2});
+  OwnershipScenario sim({.shard_count = 3, .shards_per_failure_domain = 2});
   sim.ConnectFlows(10);
-  for (const auto& domain : {std::vector{kShardC, kShardD}, std::vector{kShardA, kShardB}}) {
+  for (const auto& domain : {std::vector{kShardC}, std::vector{kShardA, kShardB}}) {
     for (const Node shard : domain) sim.cluster().CrashNode(shard);
     sim.RunFor(1s);
     for (const Node shard : domain) sim.cluster().StartNode(shard);

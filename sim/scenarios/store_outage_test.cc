@@ -40,6 +40,7 @@ TEST(StoreOutageTest, BuddyTakesOverThroughAnotherShardWhileTheStoreIsSlow) {
   OwnershipScenario sim({.store_timeout = 2s});
   const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
   sim.CutLinks({kShardB}, {kStore});
+  sim.store().SetRequestTimeout(kShardB, 1s);  // It cannot measure the store's latency.
   sim.network().ImpairMessages({.from = {kStore}}, {.delay = 1900ms});
   sim.RunFor(3s);
   sim.cluster().CrashNode(kShardA);
