@@ -18,9 +18,8 @@ from harness.etcd import EtcdClient
 from harness.tenants import TENANT_2_VMS, open_admitted_flows
 from harness.waiting import wait_until
 
-for_each_release = pytest.mark.parametrize(
-    "release", [upgrade.FIXTURE_DIRECTORY / version for version in ("0.3.0", "0.4.0")],
-    ids=lambda path: path.name)
+for_each_release = pytest.mark.parametrize("release", sorted(upgrade.FIXTURE_DIRECTORY.iterdir()),
+                                           ids=lambda path: path.name)
 
 
 def replace_stored_state(cluster, release):
@@ -32,7 +31,10 @@ def replace_stored_state(cluster, release):
     etcd = EtcdClient(cluster)
     etcd.delete_all_records()
     etcd.write_records({key: bytes.fromhex(value) for key, value in records.items()})
+    replace_node_files(cluster, release)
 
+
+def replace_node_files(cluster, release):
     nodes_directory = cluster.state_directory / "nodes"
     for directory in nodes_directory.glob("*/flow-log"):
         shutil.rmtree(directory)
@@ -85,26 +87,48 @@ def test_cluster_starts_on_the_stored_state_of_a_release(start_cluster, start_tr
     traffic.audit_flows()
 
 
+def test_used_prefix_of_0_6_0_closes_the_slices_that_etcd_has_lost(start_cluster):
+    cluster = start_cluster(settings={"failover.lease": "2s", "timeouts.port_quarantine": "4s",
+                                      "timeouts.port_quarantine_same_remote": "4s"})
+    names = upgrade.list_running_nodes(cluster)
+    upgrade.stop_nodes_together(cluster, names, signal.SIGKILL)
+    EtcdClient(cluster).delete_all_records()
+    replace_node_files(cluster, upgrade.FIXTURE_DIRECTORY / "0.6.0")
+    for name in names:
+        if not name.startswith("host"):  # A host would show the loss too.
+            cluster.start_node(name)
+    shards = [name for name in names if name.startswith("shard")]
+    cluster.run("shard", "add", *shards)
+    closed_seconds = [row["closed_seconds"] for row in cluster.get_status()["slices"]]
+    assert len(closed_seconds) == 16
+    assert min(closed_seconds) > 10_000  # The file has a tenant's timeout of 3 h.
+
+
 @for_each_release
 def test_example_configurations_of_a_release_need_only_the_upgrade_steps(tmp_path, release):
     shutil.copytree(release / "examples", tmp_path, dirs_exist_ok=True)
     run_command(BINARY, "key", "generate", "cluster.key", cwd=tmp_path)
     run_command(BINARY, "key", "derive", "--cluster-key=cluster.key", "--node=host-0", "host.key",
                 cwd=tmp_path)
-    for name in ("admin", "host-admin", "monitoring"):
-        run_command(BINARY, "key", "generate-token", f"{name}.token", cwd=tmp_path)
+    examples = "".join(path.read_text() for path in tmp_path.glob("*.toml"))
+    for name in set(re.findall(r'"([^"\n]+\.token)"', examples)):
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        run_command(BINARY, "key", "generate-token", name, cwd=tmp_path)
     run_command("openssl", "req", "-x509", "-newkey", "ed25519", "-noenc", "-subj", "/CN=test",
                 "-keyout", "admin.key", "-out", "admin.crt", cwd=tmp_path)
     # The examples name other machines, so the commands get a network namespace without a route.
     command = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh",
                BINARY, "--state-dir", tmp_path, "--json"]
-    blocked, = re.findall(r"(?ms)^blocked_destinations = .*?^]\n",
-                          (tmp_path / "router.toml").read_text())
+    blocked = "".join(re.findall(r"(?ms)^blocked_destinations = .*?^]\n",
+                                 (tmp_path / "router.toml").read_text()))
     for kind in ("shard", "router", "host"):
         path = tmp_path / f"{kind}.toml"
         check_command = [*command, kind, "check", "--config", path]
-        assert re.search(r"unknown key '(routers\[0]\.workers|blocked_destinations)'",
-                         run_command(*check_command, check=False).stderr)
+        errors = run_command(*check_command, check=False).stderr
+        if release.name in ("0.3.0", "0.4.0"):
+            assert re.search(r"unknown key '(routers\[0]\.workers|blocked_destinations)'", errors)
+        elif kind == "shard":
+            assert "failure_domain" in errors
         text = re.sub(r"(?m)^(endpoint = .*\n)workers = .*\n", r"\1", path.read_text())
         path.write_text(f'failure_domain = "rack-1"\n{blocked}{text}' if kind == "shard"
                         else text.replace(blocked, ""))

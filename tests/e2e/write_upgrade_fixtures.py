@@ -48,7 +48,8 @@ def save_stored_state(cluster: Cluster, output_directory: Path) -> None:
         gzip.compress(json.dumps(records).encode(), mtime=0))
     nodes_directory = cluster.state_directory / "nodes"
     copy_directory = cluster.state_directory / "copy"
-    for pattern in ("cluster.key", "*/node.key", "*/*-vms.toml", "shard-[0-3]/flow-log/*"):
+    for pattern in ("cluster.key", "*/node.key", "*/*-vms.toml", "*/*-clock",
+                    "shard-[0-3]/flow-log/*"):
         for path in nodes_directory.glob(pattern):
             target = copy_directory / path.relative_to(nodes_directory)
             target.parent.mkdir(parents=True, exist_ok=True)
