@@ -36,6 +36,7 @@ TEST(DomainRestartTest, NoFlowIsLostIfTwoDomainsRestartInTurnWithinTheHoldDown) 
     sim.RunFor(2s);
   }
   sim.AuditAllFlows();
+  EXPECT_EQ(sim.GetSlice(OwnershipScenario::kSlice).reset_count, 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(EachShard, FailureDomainTest, ::testing::Range(0, kDomainSize));
