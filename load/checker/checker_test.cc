@@ -353,6 +353,29 @@ TEST_F(FailedConnectTest, AnySliceOfTheAddressPairExcuses) {
   EXPECT_TRUE(IsExcused());
 }
 
+TEST_F(FailedConnectTest, CutExcusesAFlowThatItsHomeMayHaveReferredBeforeItKnewOfTheCut) {
+  WorkloadEvent& event = AddEvent(Action::kPartition, {11500ms, 20s}, kShard0, kAllShards);
+  const auto add_flows_on_home = [&](int count, uint32_t tenant) {
+    for (int index = 0; index < count; ++index) AddFlow(8s, 40s, 1).tenant = tenant;
+  };
+  // The tenant's share is 8/9 of the slice's 64,512 ports.
+  add_flows_on_home(57'343, 0);
+  EXPECT_FALSE(IsExcused());
+  add_flows_on_home(1, 0);
+  EXPECT_TRUE(IsExcused());
+
+  record_.flows[1].tenant = 1;  // The failed flow's.
+  EXPECT_FALSE(IsExcused());
+  record_.flows[1].tenant = 0;
+  event.action = Action::kPause;
+  record_.events.back().destination = {};
+  EXPECT_FALSE(IsExcused());
+  event.action = Action::kPartition;
+  record_.events.back().destination = kAllShards;
+  record_.events.back().interval.begin = 11300ms;
+  EXPECT_FALSE(IsExcused());
+}
+
 TEST_F(FailedConnectTest, SliceIsUnknownWithoutAFlowOfThePairUnderTheSameMap) {
   AddEvent(Action::kCrash, {10s, 20s}, kShard0);
   record_.flows.front().vm = 1;

@@ -10,8 +10,6 @@ namespace shardnat::load {
 namespace {
 
 constexpr Micros kReleaseMargin = 1s;
-// A tenant gets a port while it holds less than this multiple of the cluster's free ports.
-constexpr double kFairShareAlpha = 8;
 
 // The longest time for which a correct gateway may count `flow` against its tenant.
 Interval GetChargeInterval(const ObservedRun& run, const FlowRecord& flow) {

@@ -1,6 +1,9 @@
 #include "load/checker/fault_scope.h"
 
 #include <algorithm>
+#include <map>
+
+#include "load/checker/occupancy.h"
 
 namespace shardnat::load {
 namespace {
@@ -9,6 +12,10 @@ constexpr Micros kLastSynDelay = 7s;
 // From an operator's command until every shard has the new placement map.
 constexpr Micros kMapMargin = 1s;
 constexpr int kReplicaCount = 2;
+// A slice trusts another one's report of its buddy and free ports for this long.
+constexpr Micros kPortReportLifetime = 600ms;
+// A first packet that was sent this long before a fault can still await its commit then.
+constexpr Micros kReferralDelay = 50ms;
 
 bool NamesShards(const Fault& fault) {
   return !fault.affected_nodes.empty() && fault.affected_nodes.front().role == Role::kShard;
@@ -16,6 +23,40 @@ bool NamesShards(const Fault& fault) {
 
 bool ExcusesRefusals(const Fault& fault, Interval interval) {
   return !fault.event->is_benign && fault.window.Overlaps(interval);
+}
+
+Interval GetReferralInterval(const Fault& fault) {
+  return {fault.interval.begin - kReferralDelay, fault.interval.begin + kPortReportLifetime};
+}
+
+// Returns those of `tenants` that may have had their fair share of some slice's ports in
+// `interval`.
+std::set<uint32_t> SelectReferredTenants(const ObservedRun& run, Interval interval,
+                                         std::set<uint32_t> tenants) {
+  struct PortCounts {
+    double used_count = 0;
+    absl::flat_hash_map<uint32_t, double> held_counts;  // By tenant.
+  };
+  std::map<Ipv4Prefix, PortCounts> slices;
+  for (const FlowRecord& flow : run.GetRecord().flows) {
+    if (!flow.IsAdmitted() ||
+        !GetPortHoldInterval(flow, run.GetWorkload().timeouts).Overlaps(interval))
+      continue;
+    const std::optional<Ipv4Prefix> slice = run.GetRoutes().FindPrefix(flow.public_address);
+    if (!slice) continue;
+    PortCounts& counts = slices[*slice];
+    ++counts.used_count;
+    ++counts.held_counts[flow.tenant];
+  }
+  std::erase_if(tenants, [&](uint32_t tenant) {
+    return std::ranges::none_of(slices, [tenant](auto& slice) {
+      auto& [prefix, counts] = slice;
+      const double port_count =
+          static_cast<double>(prefix.GetAddressCount()) * kPortsPerPublicAddress;
+      return counts.held_counts[tenant] >= kFairShareAlpha * (port_count - counts.used_count);
+    });
+  });
+  return tenants;
 }
 
 }  // namespace
@@ -42,6 +83,15 @@ FaultScope::FaultScope(const ObservedRun& run, std::span<const FlowIndex> failed
       pair->second.map_indexes.insert(*map_index);
     }
   }
+  for (const Fault& fault : run.GetFaults()) {
+    const Interval interval = GetReferralInterval(fault);
+    std::set<uint32_t> tenants;
+    for (const FlowIndex index : failed_flows) {
+      if (interval.Contains(record.flows[index].start)) tenants.insert(record.flows[index].tenant);
+    }
+    if (tenants.empty()) continue;
+    referred_tenants_[fault.event_index] = SelectReferredTenants(run, interval, std::move(tenants));
+  }
 }
 
 bool FaultScope::ExplainsFailure(const FlowRecord& flow) const {
@@ -52,7 +102,8 @@ bool FaultScope::ExplainsFailure(const FlowRecord& flow) const {
     // A fault of routers, or of all shards, is on the path of any flow.
     if (fault.affected_nodes.empty()) return true;
     if (!NamesShards(fault)) return run_.IsAffected(fault, flow);
-    return MayAffectSlice(fault, flow, transmissions) || MayLackBuddies(transmissions);
+    return MayAffectSlice(fault, flow, transmissions) || MayBeReferredToFault(fault, flow) ||
+           MayLackBuddies(transmissions);
   });
 }
 
@@ -79,6 +130,13 @@ bool FaultScope::MayAffectSlice(const Fault& fault, const FlowRecord& flow,
     }
   }
   return false;
+}
+
+bool FaultScope::MayBeReferredToFault(const Fault& fault, const FlowRecord& flow) const {
+  // A referral ends only when its target revokes it, so the flow's retries go there too. A target
+  // that has stopped has a successor, which admits them.
+  return fault.event->IsOnLinks() && GetReferralInterval(fault).Contains(flow.start) &&
+         referred_tenants_.at(fault.event_index).contains(flow.tenant);
 }
 
 bool FaultScope::MayLackBuddies(Interval interval) const {

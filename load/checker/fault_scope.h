@@ -14,6 +14,8 @@ namespace shardnat::load {
 //
 // No server reveals the slice of a refused flow. But all flows from one VM to one server address
 // have one home slice under one placement map, so the admitted flows of that address pair do.
+// But a home that has no port for a flow refers it to any slice that it does not know to have
+// failed.
 class FaultScope {
  public:
   // `run` must outlive the object. `failed_flows` are the flows that may be passed to
@@ -33,12 +35,16 @@ class FaultScope {
   std::optional<int> FindMapIndex(Interval interval) const;
   // Whether `fault`, which names shards, may have failed the owner of a slice of `flow`.
   bool MayAffectSlice(const Fault& fault, const FlowRecord& flow, Interval transmissions) const;
+  // Whether `flow` may have been referred to a shard of `fault` before its home knew of the fault.
+  bool MayBeReferredToFault(const Fault& fault, const FlowRecord& flow) const;
   // Whether the owners that are still running may have been unable to replace a failed buddy.
   bool MayLackBuddies(Interval interval) const;
 
   const ObservedRun& run_;
   std::vector<Interval> placement_changes_;
   absl::flat_hash_map<std::pair<uint32_t, Ipv4Address>, PairHistory> pairs_;  // By VM and server.
+  // By a fault's event index, the tenants for which some slice had no port at its start.
+  absl::flat_hash_map<size_t, std::set<uint32_t>> referred_tenants_;
 };
 
 }  // namespace shardnat::load

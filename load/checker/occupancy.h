@@ -9,6 +9,9 @@
 
 namespace shardnat::load {
 
+// A tenant gets a port of a slice while it holds less than this multiple of the free ones.
+inline constexpr double kFairShareAlpha = 8;
+
 // Counts the intervals that overlap each kBucketDuration of a run.
 class Occupancy {
  public:
