@@ -27,3 +27,12 @@ Neither changes the result or the tenant. A query reads no more segments than be
 **What stays.** A model tester of this fix paused the buddy for 3.5 s. It then applied the queued Delete and logged it 3 s after the revocation, so the false time counted:
 in 6 of 12 rounds with a heartbeat interval of 100 ms, and in 0 of 10 with the default. A shard could report a deletion only once a coverage record's `confirmed_time` has reached it; that was not built.
 `MergeRepliesTest.IgnoresARevokedDeletionThatAPausedBuddyLogsLate` is expected to fail.
+
+## The buddy waits for the commit
+
+A buddy now logs a deletion only once it is committed, or when it takes over. A revoked one is never logged, so the allowance of 2 s and its lost end times are gone.
+The command still ignores a deletion that precedes another replica's last report, because the logs of 0.6.0 have such records.
+
+**Rejected.** Requiring a later `confirmed_time` in the same log needs no change to the writer. But a buddy is confirmed by its own acks, while the commit can still wait for a learner.
+
+**Test.** `AppliedDeleteTest`, which replaces the expected failure above.

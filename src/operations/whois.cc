@@ -46,8 +46,8 @@ bool IsSameSession(const json& binding, const json& reply) {
          kMaxStartTimeError;
 }
 
-// A shard that gave up its replica before the deletion has no record of it. A replaced buddy may
-// have the record of one that the owner has revoked, which then logged the session as active.
+// A shard that gave up its replica before the deletion has no record of it. A replaced buddy of
+// release 0.6.0 or earlier has also logged deletions that the owner then revoked.
 json FindEndTime(const json& binding, const NodeReplies& replies) {
   flowlog::WallTime end_time;
   flowlog::WallTime active_time;
@@ -56,7 +56,7 @@ json FindEndTime(const json& binding, const NodeReplies& replies) {
     end_time = std::max(end_time, ReadTime(*reply, "end_time"));
     active_time = std::max(active_time, ReadTime(*reply, "active_time"));
   }
-  return end_time > active_time + kMaxClockSkew ? json(flowlog::FormatWallTime(end_time)) : json();
+  return end_time > active_time ? json(flowlog::FormatWallTime(end_time)) : json();
 }
 
 }  // namespace
