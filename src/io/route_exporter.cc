@@ -47,12 +47,19 @@ absl::Status RouteExporter::SetStaticRoutes(const std::map<Ipv4Prefix, uint32_t>
   return ReplaceRoutes(routes);
 }
 
-absl::Status RouteExporter::SetAllMetrics(uint32_t metric) const {
+absl::Status RouteExporter::ChangeMetrics(
+    absl::FunctionRef<std::optional<uint32_t>(uint32_t)> change) const {
   ASSIGN_OR_RETURN(NetlinkSocket netlink, NetlinkSocket::Open());
   ASSIGN_OR_RETURN(const std::set<Route> routes, ListRoutes(netlink));
-  std::map<Ipv4Prefix, uint32_t> metrics;
-  for (const Route& route : routes) metrics[route.prefix] = metric;
-  return SetStaticRoutes(metrics);
+  for (const Route& route : routes) {
+    const std::optional<uint32_t> metric = change(route.metric);
+    if (metric == route.metric) continue;
+    if (metric) {
+      RETURN_IF_ERROR(ChangeRoute(netlink, RTM_NEWROUTE, {route.protocol, *metric, route.prefix}));
+    }
+    RETURN_IF_ERROR(ChangeRoute(netlink, RTM_DELROUTE, route));
+  }
+  return absl::OkStatus();
 }
 
 absl::Status RouteExporter::ReplaceRoutes(const std::set<Route>& routes) const {

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 
+#include "absl/functional/function_ref.h"
 #include "absl/status/statusor.h"
 #include "base/address.h"
 #include "io/netlink_socket.h"
@@ -34,8 +36,9 @@ class RouteExporter {
   // Likewise, with one `proto static` route of the given metric for each prefix.
   absl::Status SetStaticRoutes(const std::map<Ipv4Prefix, uint32_t>& metrics) const;
   absl::Status RemovePreferredRoutes() const;
-  // Gives every route of SetStaticRoutes() this metric.
-  absl::Status SetAllMetrics(uint32_t metric) const;
+  // Gives each route of SetStaticRoutes() the metric that `change` returns for its current one, or
+  // removes it for nullopt. Leaves alone the routes that another process adds meanwhile.
+  absl::Status ChangeMetrics(absl::FunctionRef<std::optional<uint32_t>(uint32_t)> change) const;
 
  private:
   struct Route {

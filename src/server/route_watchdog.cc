@@ -20,7 +20,6 @@ namespace {
 // Several waits, so that a stall of the whole machine counts as only one.
 constexpr int kWaitTimeMs = 200;
 constexpr int kStallWaitCount = 3;
-constexpr int kMaxWaitCount = 50;
 
 absl::Status RemovePreferredRoutes(const config::DeviceLocation& device) {
   return os::RunInNetworkNamespace(device.network_namespace, [&] {
@@ -35,30 +34,29 @@ void RunAction(const RouteWatchdog::Action& action) {
   }
 }
 
-void WatchHeartbeats(int socket, const RouteWatchdog::Action& handle_stall,
-                     const RouteWatchdog::Action& handle_exit) {
+void WatchHeartbeats(int socket, const RouteWatchdog::Handlers& handlers) {
+  const int64_t max_wait_count = kStallWaitCount + handlers.lease / 1ms / kWaitTimeMs;
   char heartbeat = 0;
   // A process that fails to start must leave the routes of a running one alone.
   if (read(socket, &heartbeat, 1) != 1) return;
   do {
     pollfd input{socket, POLLIN, 0};
-    for (int wait_count = 1; wait_count <= kMaxWaitCount && poll(&input, 1, kWaitTimeMs) == 0;
+    for (int64_t wait_count = 1; wait_count <= max_wait_count && poll(&input, 1, kWaitTimeMs) == 0;
          ++wait_count) {
-      if (wait_count == kStallWaitCount) RunAction(handle_stall);
-      if (wait_count == kMaxWaitCount) RunAction(handle_exit);
+      if (wait_count == kStallWaitCount) RunAction(handlers.handle_stall);
+      if (wait_count == max_wait_count) RunAction(handlers.handle_expiry);
     }
   } while (read(socket, &heartbeat, 1) == 1);
-  RunAction(handle_exit);
+  RunAction(handlers.handle_exit);
 }
 
 }  // namespace
 
 absl::StatusOr<RouteWatchdog> RouteWatchdog::Start(const config::DeviceLocation& device) {
-  return Start([&] { return RemovePreferredRoutes(device); }, absl::OkStatus);
+  return Start(Handlers{.handle_stall = [&] { return RemovePreferredRoutes(device); }});
 }
 
-absl::StatusOr<RouteWatchdog> RouteWatchdog::Start(const Action& handle_stall,
-                                                   const Action& handle_exit) {
+absl::StatusOr<RouteWatchdog> RouteWatchdog::Start(const Handlers& handlers) {
   std::array<int, 2> sockets{};
   RETURN_IF_ERROR(
       os::CheckSystemCall(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()),
@@ -71,7 +69,7 @@ absl::StatusOr<RouteWatchdog> RouteWatchdog::Start(const Action& handle_stall,
   close(sockets[0]);
   prctl(PR_SET_NAME, "route-watchdog");
   BlockSignals();
-  WatchHeartbeats(sockets[1], handle_stall, handle_exit);
+  WatchHeartbeats(sockets[1], handlers);
   _exit(0);
 }
 

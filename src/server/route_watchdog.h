@@ -13,13 +13,18 @@ namespace shardnat::server {
 class RouteWatchdog {
  public:
   using Action = std::function<absl::Status()>;
+  struct Handlers {
+    Action handle_stall;
+    Action handle_expiry = absl::OkStatus;  // Once a stall has lasted for `lease`.
+    Action handle_exit = absl::OkStatus;    // The child outlives this process until it returns.
+    Duration lease{};
+  };
 
   // Call it before the process has a second thread or opens `device`. The child exits when the
   // watchdog is destroyed or this process ends.
   static absl::StatusOr<RouteWatchdog> Start(const config::DeviceLocation& device);
-  // From the first heartbeat on, the child calls `handle_exit` if this process ends or stalls for
-  // 10 s.
-  static absl::StatusOr<RouteWatchdog> Start(const Action& handle_stall, const Action& handle_exit);
+  // The child calls no handler before the first heartbeat.
+  static absl::StatusOr<RouteWatchdog> Start(const Handlers& handlers);
 
   // 600 ms after the last call, the child handles a stall or removes the device's preferred routes.
   void SendHeartbeat() const;

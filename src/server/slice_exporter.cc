@@ -5,6 +5,7 @@
 
 #include "base/status.h"
 #include "os/clock.h"
+#include "os/polling.h"
 
 namespace shardnat::server {
 namespace {
@@ -19,8 +20,36 @@ uint32_t GetMetric(const wire::Announcement& announcement) {
          (announcement.role == wire::RouteRole::kOwner ? 1 : 0);
 }
 
-// Keeps each withdrawn route at the worst metric until its successors have reached the fabric. The
-// former replica relays the slice's packets for as long.
+// Added to the metrics of a shard that only translates, which keeps their order.
+constexpr uint32_t kDemotion = kMaxMetric + 2;
+
+absl::Status DemoteRoutes(const io::RouteExporter& exporter) {
+  return exporter.ChangeMetrics(
+      [](uint32_t metric) { return metric < kDemotion ? metric + kDemotion : metric; });
+}
+
+// Any other route is that of the shard's next process.
+absl::Status WithdrawDemotedRoutes(const io::RouteExporter& exporter) {
+  return exporter.ChangeMetrics(
+      [](uint32_t metric) { return metric < kDemotion ? std::optional(metric) : std::nullopt; });
+}
+
+// Returns after `lease`, or once a shutdown or the next process has removed the routes.
+absl::Status KeepDemotedRoutes(const io::RouteExporter& exporter, Duration lease) {
+  RETURN_IF_ERROR(DemoteRoutes(exporter));
+  const absl::Status status = os::RetryWhileUnavailable(lease, kRefreshInterval / 4, [&] {
+    bool has_route = false;
+    RETURN_IF_ERROR(exporter.ChangeMetrics([&](uint32_t metric) {
+      has_route |= metric >= kDemotion;
+      return metric;
+    }));
+    return has_route ? absl::UnavailableError("a demoted route remains") : absl::OkStatus();
+  });
+  return status.ok() ? status : WithdrawDemotedRoutes(exporter);
+}
+
+// Keeps each withdrawn route at the worst metric of a running shard until its successors have
+// reached the fabric. The former replica relays the slice's packets for as long.
 class RouteRetention {
  public:
   explicit RouteRetention(Duration duration) : duration_(duration) {}
@@ -57,8 +86,12 @@ absl::StatusOr<std::unique_ptr<SliceExporter>> SliceExporter::Start(
 absl::StatusOr<RouteWatchdog> SliceExporter::StartWatchdog(const config::ShardConfig& config) {
   ASSIGN_OR_RETURN(const io::RouteExporter exporter,
                    io::RouteExporter::Open("lo", config.bgp_kernel_table));
-  return RouteWatchdog::Start([&] { return exporter.SetAllMetrics(kMaxMetric + 2); },
-                              [&] { return exporter.SetStaticRoutes({}); });
+  const Duration lease = config.core.replication.lease;
+  return RouteWatchdog::Start(
+      RouteWatchdog::Handlers{.handle_stall = [&] { return DemoteRoutes(exporter); },
+                              .handle_expiry = [&] { return WithdrawDemotedRoutes(exporter); },
+                              .handle_exit = [&] { return KeepDemotedRoutes(exporter, lease); },
+                              .lease = lease});
 }
 
 SliceExporter::SliceExporter(const config::ShardConfig& config, io::RouteExporter exporter,

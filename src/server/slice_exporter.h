@@ -25,8 +25,8 @@ class SliceExporter {
   static absl::StatusOr<std::unique_ptr<SliceExporter>> Start(const config::ShardConfig& config,
                                                               EventSink& events);
 
-  // Its child gives the routes the worst metric while this process is paused, because the XDP
-  // program still translates, and withdraws them when the process ends or stays paused.
+  // While this process is paused or dead, its XDP program still translates. So the child ranks the
+  // routes below those of all running shards, and withdraws them when the lease has ended.
   static absl::StatusOr<RouteWatchdog> StartWatchdog(const config::ShardConfig& config);
 
   // Replaces the announcements of one worker. Thread-safe, and does not wait for the kernel.

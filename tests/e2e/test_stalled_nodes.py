@@ -38,3 +38,16 @@ def test_stalls_lose_nothing_and_a_crash_during_them_breaks_no_flow(cluster, tra
     cluster.wait_until_healthy(without=["shard-0"])
     traffic.audit_flows()
     traffic.open_flows(8)
+
+
+@pytest.mark.parametrize("fabric", ["router", "bgp"])
+def test_flows_outlive_every_shard_process(start_cluster, start_traffic, fabric):
+    cluster = start_cluster(fabric=fabric, shards=2, hosts=1, tenants=1)
+    traffic = start_traffic(cluster)
+    traffic.open_flows(16, interval_s=0.05)
+    process_ids = [cluster.describe_node(shard)["pid"] for shard in ("shard-0", "shard-1")]
+    for signal_number in (signal.SIGSTOP, signal.SIGKILL):
+        for process_id in process_ids:
+            os.kill(process_id, signal_number)
+        time.sleep(2)
+        traffic.audit_flows(allow_loss=False)

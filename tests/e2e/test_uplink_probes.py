@@ -256,4 +256,4 @@ def test_routes_of_a_paused_or_dead_process_do_not_win_without_etcd(start_cluste
     cluster.run("cluster", "kill", owner)
     command = ["ip", "route", "show", "table", 74, "dev", "lo"]
     wait_until(lambda: not cluster.run_in(owner, *command).stdout,
-               "the dead process's routes are withdrawn")
+               "the dead process's routes are withdrawn at the end of its lease", 12)
