@@ -290,7 +290,8 @@ void HostedSlice::AnnounceRoute() {
   if (!route) return context_.announcer.Withdraw(record.id);
   context_.announcer.Announce({record.id, record.prefix, route->epoch,
                                route->is_owner ? wire::RouteRole::kOwner : wire::RouteRole::kBackup,
-                               static_cast<uint32_t>(route->generation), route->has_lease});
+                               static_cast<uint32_t>(route->generation), route->has_lease,
+                               context_.config.replication.lease});
 }
 
 Time HostedSlice::GetOldestHeldArrival() const {

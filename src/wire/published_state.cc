@@ -1,5 +1,8 @@
 #include "wire/published_state.h"
 
+#include <algorithm>
+#include <climits>
+
 #include "wire/published_state.pb.h"
 
 namespace shardnat::wire {
@@ -16,6 +19,12 @@ std::string EncodeState(const ShardState& state) {
     entry.set_is_backup(announcement.role == RouteRole::kBackup);
     entry.set_has_lease(announcement.has_lease);
     entry.set_generation(announcement.generation);
+    entry.set_lease_ms(announcement.lease / 1ms);
+  }
+  std::string& bitmap = *message.mutable_map_slice_bitmap();
+  for (const SliceId slice : state.map_slices) {
+    bitmap.resize(std::max<size_t>(bitmap.size(), ToNumber(slice) / CHAR_BIT + 1));
+    bitmap[ToNumber(slice) / CHAR_BIT] |= static_cast<char>(1 << ToNumber(slice) % CHAR_BIT);
   }
   return message.SerializeAsString();
 }
@@ -40,7 +49,13 @@ std::optional<ShardState> DecodeShardState(Bytes bytes) {
     }
     state.announcements.push_back({static_cast<SliceId>(entry.slice()), prefix, entry.epoch(),
                                    entry.is_backup() ? RouteRole::kBackup : RouteRole::kOwner,
-                                   entry.generation(), entry.has_lease()});
+                                   entry.generation(), entry.has_lease(), entry.lease_ms() * 1ms});
+  }
+  const Bytes bitmap = AsBytes(message.map_slice_bitmap());
+  for (size_t slice = 0; slice < std::min<size_t>(bitmap.size() * CHAR_BIT, UINT16_MAX); ++slice) {
+    if ((bitmap[slice / CHAR_BIT] >> slice % CHAR_BIT & 1) != 0) {
+      state.map_slices.push_back(static_cast<SliceId>(slice));
+    }
   }
   return state;
 }

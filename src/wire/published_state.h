@@ -9,6 +9,7 @@
 #include "base/address.h"
 #include "base/bytes.h"
 #include "base/ids.h"
+#include "base/time.h"
 
 namespace shardnat::wire {
 
@@ -32,6 +33,7 @@ struct Announcement {
   RouteRole role = RouteRole::kOwner;
   uint32_t generation = 0;  // Of the slice record that the announcer knows.
   bool has_lease = true;    // Otherwise a packet only makes the announcer take over.
+  Duration lease{};         // The longest that its fast path translates after its worker stops.
 
   bool operator==(const Announcement&) const = default;
 };
@@ -40,6 +42,7 @@ struct Announcement {
 struct ShardState {
   MapVersion map_version = 0;
   std::vector<Announcement> announcements{};
+  std::vector<SliceId> map_slices{};  // The slices of that map, in order.
 };
 
 // From a router to a shard worker. See tunnel::Probe for the fields.
