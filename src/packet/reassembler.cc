@@ -105,8 +105,8 @@ std::string_view GetName(FragmentDrop reason) {
 
 std::optional<StoredPacket> Reassembler::AddFragment(Time now, FragmentAccount account,
                                                      uint64_t sender, const PacketView& fragment,
-                                                     std::optional<uint16_t> flow_id,
-                                                     Duration age) {
+                                                     std::optional<uint16_t> flow_id, Duration age,
+                                                     bool* is_copy) {
   const IdSpace id_space{sender, fragment.GetSourceAddress(), fragment.GetDestinationAddress(),
                          fragment.flow_protocol};
   const auto entry = FindOrAddPacket(now, {id_space, fragment.GetIpId()}, account);
@@ -124,6 +124,7 @@ std::optional<StoredPacket> Reassembler::AddFragment(Time now, FragmentAccount a
       partial.fragments.empty() || partial.flow_id == flow_id ? flow_id : std::nullopt;
   partial.fragments.emplace(fragment.GetFragmentOffset(), fragment);
   partial.first_arrival_time = std::min(partial.first_arrival_time, now - age);
+  partial.has_copy |= is_copy != nullptr && *is_copy;
   partial.received_data_size += fragment.GetTransportBytes().size();
 
   const PacketView last = partial.fragments.rbegin()->second.GetView();
@@ -132,6 +133,7 @@ std::optional<StoredPacket> Reassembler::AddFragment(Time now, FragmentAccount a
         JoinFragments(partial.fragments, partial.received_data_size);
     const std::optional<FragmentDrop> reason = FindDropReason(packet, partial.flow_id.has_value());
     if (!reason) {
+      if (is_copy != nullptr) *is_copy = partial.has_copy;
       ErasePacket(entry);
       return packet;
     }
@@ -143,7 +145,7 @@ std::optional<StoredPacket> Reassembler::AddFragment(Time now, FragmentAccount a
     // spoil the next one with this ID in turn.
     partial.fragments.erase(fragment.GetFragmentOffset());
     DiscardPacket(entry, *reason);
-    return AddFragment(now, account, sender, fragment, flow_id, age);
+    return AddFragment(now, account, sender, fragment, flow_id, age, is_copy);
   }
   const size_t byte_count = fragment.bytes.size() + kOverheadPerFragment;
   if (account.kind > partial.account.kind) {
@@ -171,7 +173,8 @@ void Reassembler::TakeRecentPackets(Time min_time, size_t max_fragment_count,
   for (; !entries.empty(); entries.pop_back()) {
     const auto& [key, partial] = *entries.back();
     for (const auto& [offset, fragment] : partial.fragments) {
-      take({partial.account, key.id_space.sender, partial.first_arrival_time, fragment.GetView()});
+      take({partial.account, key.id_space.sender, partial.first_arrival_time, partial.has_copy,
+            fragment.GetView()});
     }
     ErasePacket(entries.back());
   }

@@ -68,15 +68,18 @@ class Reassembler {
   //
   // `flow_id` is empty if the fragment may belong to several flows. UDP without a checksum is
   // joined only from fragments that all have the same `flow_id`. `age` is how long the fragment has
-  // already been in the gateway.
+  // already been in the gateway. `is_copy` says whether it is a replayed copy, and is set if any
+  // fragment of the returned packet was.
   std::optional<StoredPacket> AddFragment(Time now, FragmentAccount account, uint64_t sender,
                                           const PacketView& fragment,
-                                          std::optional<uint16_t> flow_id = 0, Duration age = 0s);
+                                          std::optional<uint16_t> flow_id = 0, Duration age = 0s,
+                                          bool* is_copy = nullptr);
 
   struct WaitingFragment {
     FragmentAccount account;
     uint64_t sender;
     Time first_arrival_time;  // The earliest among its packet's fragments.
+    bool is_copy;             // Any of them is.
     PacketView view;
   };
   // Removes the packets that first arrived after `min_time`, and passes their fragments to `take`,
@@ -120,6 +123,7 @@ class Reassembler {
     std::map<size_t, StoredPacket> fragments;  // By offset.
     uint64_t last_fragment_number = 0;         // In its IdSpace.
     std::optional<uint16_t> flow_id;           // Set if all fragments have this one.
+    bool has_copy = false;
     size_t received_data_size = 0;
     size_t byte_count = 0;
     std::list<Key>::iterator arrival_position;

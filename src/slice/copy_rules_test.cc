@@ -4,6 +4,7 @@
 
 #include <gmock/gmock.h>
 
+#include "packet/fragmenter.h"
 #include "slice/testing/scripted_replica.h"
 
 namespace shardnat::slice {
@@ -108,6 +109,24 @@ TEST_F(CopyRulesTest, OnlyACopyOfFirstDataLosesItsPayloadAndFin) {
       EXPECT_EQ(sent.GetTcpAck(), request.ack);
     }
   }
+}
+
+TEST_F(CopyRulesTest, PacketWithACopiedFragmentIsACopy) {
+  SetSessionCap(0);
+  std::vector<packet::PacketBuffer> fragments;
+  packet::PacketSpec spec = MakeDatagram(std::string(1000, 'x'));
+  spec.dont_fragment = false;
+  packet::SplitIntoFragments(packet::BuildPacket(spec), /*mtu=*/600, [&](Bytes bytes) {
+    fragments.emplace_back(bytes.begin(), bytes.end());
+  });
+  // Each original completes one packet.
+  for (const auto& [index, is_copy] : {std::pair(0, true), {1, false}, {1, true}, {0, false}}) {
+    owner_.ReceivePacket(nat::Direction::kOutbound, MakeHeader(owner_.now, is_copy),
+                         fragments.at(index));
+  }
+  owner_.CommitLog();
+  EXPECT_EQ(owner_.GetRefusalCount(Refusal::kSessionCap), 0);
+  EXPECT_EQ(CountUnusableCopies(owner_), 2);
 }
 
 TEST_F(CopyRulesTest, AnotherVmsCopyEndsNoSession) {

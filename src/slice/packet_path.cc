@@ -23,14 +23,15 @@ void PacketPath::ReceivePacket(Time now, TransitPacket& packet) {
 
 std::optional<packet::StoredPacket> ReassemblePacket(Time now, SliceContext& context,
                                                      nat::SessionTable& sessions,
-                                                     const TransitPacket& packet) {
+                                                     TransitPacket& packet) {
   using Kind = packet::FragmentAccount::Kind;
   const Duration age = now - std::min(now, packet.header.history.first_arrival_time);
+  bool* const is_copy = &packet.header.history.is_copy;
   std::optional<packet::StoredPacket> whole;
   if (packet.IsOutbound()) {
     whole = context.outbound_reassembler.AddFragment(
         now, {Kind::kTenant, ToNumber(packet.header.tenant)}, ToNumber(packet.header.vm),
-        packet.view, /*flow_id=*/0, age);
+        packet.view, /*flow_id=*/0, age, is_copy);
   } else {
     packet::FragmentAccount account{Kind::kRemoteAddress, packet.view.GetSourceAddress().value};
     nat::UdpAddressIndex& index = sessions.udp_address_index();
@@ -40,7 +41,8 @@ std::optional<packet::StoredPacket> ReassemblePacket(Time now, SliceContext& con
       index.RecordUnmatchedFlow(packet.view, now + context.settings.reassembly.timeout);
     }
     whole = context.inbound_reassembler.AddFragment(now, account, /*sender=*/0, packet.view,
-                                                    index.FindUniquePort(now, packet.view), age);
+                                                    index.FindUniquePort(now, packet.view), age,
+                                                    is_copy);
   }
   return whole;
 }
@@ -55,12 +57,13 @@ void ReturnIncompletePackets(Time now, SliceContext& context, Emitter& emitter) 
         emitter.ReturnPacket({fragment.view,
                               {.vm = VmId{fragment.sender},
                                .tenant = TenantId{fragment.account.id},
-                               .history = {fragment.first_arrival_time}}});
+                               .history = {fragment.first_arrival_time, fragment.is_copy}}});
       });
   context.inbound_reassembler.TakeRecentPackets(
       min_time, kMaxFragmentCount, [&](const Fragment& fragment) {
-        emitter.ReturnPacket(
-            {fragment.view, {.history = {fragment.first_arrival_time}}, nat::Direction::kInbound});
+        emitter.ReturnPacket({fragment.view,
+                              {.history = {fragment.first_arrival_time, fragment.is_copy}},
+                              nat::Direction::kInbound});
       });
 }
 

@@ -6,10 +6,11 @@
 
 namespace shardnat::slice {
 
-// Takes the fragment `packet`. Returns the whole packet if that completes it.
+// Takes the fragment `packet`. Returns the whole packet if that completes it, and then marks
+// `packet` as a copy if any fragment was one.
 std::optional<packet::StoredPacket> ReassemblePacket(Time now, SliceContext& context,
                                                      nat::SessionTable& sessions,
-                                                     const TransitPacket& packet);
+                                                     TransitPacket& packet);
 
 // Gives the fragments of recent, incomplete packets back to the worker, for the next owner.
 void ReturnIncompletePackets(Time now, SliceContext& context, Emitter& emitter);

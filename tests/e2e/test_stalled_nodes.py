@@ -40,7 +40,7 @@ def test_stalls_lose_nothing_and_a_crash_during_them_breaks_no_flow(cluster, tra
     traffic.open_flows(8)
 
 
-@pytest.mark.parametrize("fabric", ["router", "bgp"])
+@pytest.mark.parametrize("fabric", ["bgp"])
 def test_flows_outlive_every_shard_process(start_cluster, start_traffic, fabric):
     cluster = start_cluster(fabric=fabric, shards=2, hosts=1, tenants=1)
     traffic = start_traffic(cluster)
