@@ -31,3 +31,8 @@ when a session was committed. The checker now knows when each slice got its newe
 
 `StrandedPackets` follows each original from hop to hop. A packet is excused only if it is of one of the three kinds, and a link has lost the original, or its copy was replayed while the original's last node
 had failed or was cut off. It first required a copy on the network in both cases, which missed the copies that a relaying replica gives to itself.
+
+## What the margin cannot cover
+
+One seed of 1,500 delivered a refused ping. The network held its copy twice, for 1.2 s in all, which is no part of its age, and a later ping had opened the session meanwhile. No margin is safe against an unbounded delay, and
+a larger one loses the copies of more live flows. The checker already excused a packet that the network had delayed until it looked new. For such a copy, that now takes 50 ms.

@@ -22,8 +22,8 @@ TEST(PacketAgeTest, RepeatedPausesOfEveryShardMakeNoOldPacketAndFewCopies) {
     }
     stop_pauses();
     ASSERT_TRUE(sim.WaitUntilHealthy());
+    EXPECT_GT(sim.cluster().GetCounter(kAllRouters, "router.next_hop_failures"), 100);
     // Without a lookup, only a router and a relaying buddy retain the original.
-    EXPECT_GE(sim.cluster().transit_checker().GetMaxDepartureCount(), 2);
     EXPECT_LE(sim.cluster().transit_checker().GetMaxDepartureCount(), 3);
     for (const Flow& flow : sim.traffic().flows()) EXPECT_TRUE(sim.AuditFlow(flow));
   }

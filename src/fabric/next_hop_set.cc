@@ -94,7 +94,9 @@ void NextHopSet::HandleStateChange(NextHopId index, tunnel::NextHopState previou
   if (previous_state.health == PathHealth::kHealthy) next_hop.unhealthy_time = now_;
   if (health == PathHealth::kDown) {
     failure_count_ += !next_hop.identity.is_router;
-    events_.ReportEvent({Event::Severity::kWarning, "next_hop_down", name + " answers no probes"});
+    events_.ReportEvent({Event::Severity::kWarning, "next_hop_down",
+                         name + (GetState(index).only_translates ? " has a stopped worker"
+                                                                 : " answers no probes")});
   } else if (health == PathHealth::kDegraded && previous_state.IsUp()) {
     events_.ReportEvent({Event::Severity::kWarning, "next_hop_degraded",
                          fmt::format("the path through {} is slow or lossy", name)});

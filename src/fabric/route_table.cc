@@ -26,10 +26,12 @@ RouteTable::RouteTable(const Settings& settings, const TableSet& tables,
       next_hops_(next_hops) {}
 
 void RouteTable::SetAnnouncements(Time now, wire::PeerId peer, Route route,
-                                  std::span<const wire::Announcement> records) {
+                                  const wire::ShardState& state) {
   first_link_time_ = std::min(first_link_time_, now);
   std::vector<SliceId> slices;
-  for (const wire::Announcement& record : records) {
+  Duration lease{};
+  for (const wire::Announcement& record : state.announcements) {
+    lease = std::max(lease, record.lease);
     slices.push_back(record.slice);
     std::vector<Announcement>& announcements = slices_[record.slice].announcements;
     std::erase_if(announcements, [&](const Announcement& other) { return other.peer == peer; });
@@ -46,13 +48,13 @@ void RouteTable::SetAnnouncements(Time now, wire::PeerId peer, Route route,
   std::erase_if(announcer.slices,
                 [&](SliceId id) { return std::ranges::binary_search(slices, id); });
   RemoveAnnouncements(peer, announcer.slices);
-  announcer = {route, std::move(slices)};
+  announcer = {route, std::move(slices), state.map_version, state.map_slices, lease};
 }
 
 void RouteTable::HandleLinkLoss(Time now, wire::PeerId peer) {
   const auto entry = announcers_.find(peer);
   if (entry == announcers_.end() || !entry->second.HasLink()) return;
-  entry->second.expiry_time = now + kLinkSetupTime;
+  entry->second.link_loss_time = now;
   for (const SliceId id : entry->second.slices) {
     std::ranges::find(slices_.at(id).announcements, peer, &Announcement::peer)->has_link = false;
     slices_.at(id).link_loss_time = now;
@@ -85,13 +87,38 @@ void RouteTable::RemoveAnnouncements(wire::PeerId peer, std::span<const SliceId>
   }
 }
 
-Time RouteTable::Update(Time now) {
-  deadline_ = kNever;
+void RouteTable::ExpireAnnouncers(Time now) {
+  const auto newest = std::ranges::max_element(announcers_, {}, [](const auto& entry) {
+    return entry.second.HasLink() ? entry.second.map_version : 0;
+  });
+  for (auto& [peer, announcer] : announcers_) {
+    if (announcer.HasLink()) continue;
+    announcer.silence_time = next_hops_.GetState(announcer.route.next_hop).only_translates
+                                 ? kNever
+                                 : std::min(announcer.silence_time, now);
+    // A stopped worker cannot withdraw a slice that is removed.
+    if (newest->second.map_version <= announcer.map_version) continue;
+    std::vector<SliceId> removed_slices;
+    std::ranges::set_difference(announcer.slices, newest->second.map_slices,
+                                std::back_inserter(removed_slices));
+    RemoveAnnouncements(peer, removed_slices);
+    std::erase_if(announcer.slices,
+                  [&](SliceId id) { return std::ranges::binary_search(removed_slices, id); });
+  }
   absl::erase_if(announcers_, [&](const auto& entry) {
-    if (!HasPassed(now, entry.second.expiry_time)) return false;
-    RemoveAnnouncements(entry.first, entry.second.slices);
+    const auto& [peer, announcer] = entry;
+    if (announcer.HasLink()) return false;
+    const Time end_time =
+        std::min(announcer.silence_time, announcer.link_loss_time + announcer.lease);
+    if (!HasPassed(now, end_time + kLinkSetupTime)) return false;
+    RemoveAnnouncements(peer, announcer.slices);
     return true;
   });
+}
+
+Time RouteTable::Update(Time now) {
+  deadline_ = kNever;
+  ExpireAnnouncers(now);
   unhealthy_route_count_ = 0;
   has_failing_route_ = false;
   std::vector<SliceId> routed_slices;
@@ -218,8 +245,9 @@ const RouteTable::Announcement* RouteTable::FindBestRoute(
     const Slice& slice, std::optional<NextHopIndex> avoided) const {
   const auto get_rank = [&](const Announcement& announcement) {
     const tunnel::NextHopState state = next_hops_.GetState(announcement.route.next_hop);
-    return std::tuple(state.IsUp(), announcement.has_link, announcement.version, state.health,
-                      announcement.route.next_hop != avoided,
+    return std::tuple(state.IsUp(), state.only_translates,
+                      announcement.has_link && !state.only_translates, announcement.version,
+                      state.health, announcement.route.next_hop != avoided,
                       announcement.role == RouteRole::kOwner);
   };
   const Announcement* best = nullptr;

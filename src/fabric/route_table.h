@@ -36,9 +36,9 @@ class RouteTable {
 
   // Replaces the announcements of the shard worker `peer`, whose control link is up and which
   // receives along `route`.
-  void SetAnnouncements(Time now, wire::PeerId peer, Route route,
-                        std::span<const wire::Announcement> records);
-  // The announcements remain for a short time, as a last resort.
+  void SetAnnouncements(Time now, wire::PeerId peer, Route route, const wire::ShardState& state);
+  // The announcements remain as a last resort: for a short time, or for their lease while the
+  // shard's fast path still translates.
   void HandleLinkLoss(Time now, wire::PeerId peer);
   void RemoveAnnouncers(NextHopIndex next_hop);
   bool HasAnnouncer(NextHopIndex next_hop) const;
@@ -65,11 +65,16 @@ class RouteTable {
 
  private:
   struct Announcer {
-    bool HasLink() const { return expiry_time == kNever; }
+    bool HasLink() const { return link_loss_time == kNever; }
 
     Route route;
     std::vector<SliceId> slices;  // Ordered.
-    Time expiry_time = kNever;
+    MapVersion map_version = 0;
+    std::vector<SliceId> map_slices;
+    Duration lease{};
+    Time link_loss_time = kNever;
+    // Since when it has had neither a link nor a fast path that only translates.
+    Time silence_time = kNever;
   };
 
   struct Announcement {
@@ -99,6 +104,7 @@ class RouteTable {
   };
 
   void RemoveAnnouncements(wire::PeerId peer, std::span<const SliceId> slices);
+  void ExpireAnnouncers(Time now);
   // Whether `time` has passed. If not, Update() is due by then.
   bool HasPassed(Time now, Time time);
   // Returns the chosen route, which may have no next hop.

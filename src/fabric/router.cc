@@ -194,8 +194,7 @@ void Router::OnLinkChange(Time now, wire::Link& link) {
     ++drops_["malformed_message"];
     return;
   }
-  routes_.SetAnnouncements(now, peer, Route{endpoint.address, endpoint.port, *next_hop},
-                           state->announcements);
+  routes_.SetAnnouncements(now, peer, Route{endpoint.address, endpoint.port, *next_hop}, *state);
 }
 
 std::optional<NextHopIndex> Router::FindOrAddNextHop(Time now, const NextHopIdentity& identity) {

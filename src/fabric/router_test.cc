@@ -53,15 +53,17 @@ class TestShard : public wire::TestPeer {
     fastpath::SetClusterKeys(tables_, *tunnel::DeriveClusterKeys(keys));
   }
   void Announce(RouteRole role, Epoch epoch = 1, uint32_t generation = 0) {
-    announcer.Announce({kSlice, kPrefix, epoch, role, generation});
+    announcer.Announce(
+        {kSlice, kPrefix, epoch, role, generation, /*has_lease=*/true, /*lease=*/10s});
   }
-  // The kernel answers probes for `heartbeat_timeout`, and the worker does nothing more.
+  // The kernel reports the stop after `heartbeat_timeout`, and the worker does nothing more.
   void StopWorker(Time now, Duration heartbeat_timeout) {
     is_worker_running_ = false;
     fastpath::ReportWorkerProgress(tables_, 0, now, now + heartbeat_timeout);
   }
-  void SetAnsweringProbes(bool is_answering) {
-    fastpath::ReportWorkerProgress(tables_, 0, kNever, is_answering ? kNever : Time());
+  void SetHeartbeat(bool has_heartbeat) {
+    const Time time = has_heartbeat ? kNever : Time();  // As before the first poll of a worker.
+    fastpath::ReportWorkerProgress(tables_, 0, time, time);
   }
 
   void Receive(Time now, std::span<const Datagram> datagrams) override {
@@ -260,8 +262,21 @@ TEST_F(RouterTest, WhatDiesWithTheWorkerIsReplayed) {
     SendDatagram({.type = Type::kSliceMessage, .slice = kSlice});
     SendFor(1ms);
   }
-  // Only the rounds of the last 6 ms are replayed whole.
-  EXPECT_LE(ExpectNoLoss(40ms), 80);
+  // Only the datagrams that share a class with one for the worker are duplicated.
+  EXPECT_LE(ExpectNoLoss(40ms), 20);
+}
+
+TEST_F(RouterTest, RemovalOfASliceEndsTheRoutesOfItsStoppedReplicas) {
+  TestShard witness(network_, 2);
+  for (TestShard* shard : {&*owner_, &*buddy_, &witness}) shard->announcer.SetMap(1, {kSlice});
+  network_.RunFor(100ms);
+  for (TestShard* shard : {&*owner_, &*buddy_}) shard->StopWorker(network_.GetTime(), 0s);
+  witness.announcer.SetMap(2, {kSlice, SliceId{700}});
+  network_.RunFor(2s);
+  EXPECT_EQ(GetNextHop(), ShardId{0});
+  witness.announcer.SetMap(3, {SliceId{700}});
+  network_.RunFor(20ms);
+  EXPECT_EQ(GetNextHop(), std::nullopt);
 }
 
 TEST_F(RouterTest, NewIncarnationIsANewPath) {
@@ -269,9 +284,9 @@ TEST_F(RouterTest, NewIncarnationIsANewPath) {
   owner_->StopWorker(network_.GetTime(), /*heartbeat_timeout=*/1s);
   SendFor(5ms, {.type = Type::kSliceMessage, .slice = kSlice});
   owner_.emplace(network_, 0, /*incarnation=*/2);
-  owner_->SetAnsweringProbes(false);
+  owner_->SetHeartbeat(false);
   network_.RunFor(10ms);
-  owner_->SetAnsweringProbes(true);
+  owner_->SetHeartbeat(true);
   owner_->Announce(RouteRole::kOwner, 2);
   network_.RunFor(200ms);
   EXPECT_EQ(ExpectNoLoss(200ms), 0);
@@ -320,20 +335,20 @@ TEST_F(RouterTest, CopiesOfOnePacketAreBoundedOverAllItsHops) {
   EXPECT_EQ(buddy_->arrivals[1].hop.GetKeptCopyCount(), 1);
 }
 
-TEST_F(RouterTest, ShardThatAnswersNoProbeLearnsThatItsPathIsUnhealthy) {
+TEST_F(RouterTest, ShardWithAStoppedWorkerLearnsThatItsPathIsUnhealthy) {
   EXPECT_EQ(buddy_->announcer.GetHealthyLinkCount(), 1);
-  buddy_->SetAnsweringProbes(false);
+  buddy_->SetHeartbeat(false);
   network_.RunFor(1s);
   EXPECT_EQ(buddy_->announcer.GetHealthyLinkCount(), 0);
-  buddy_->SetAnsweringProbes(true);
+  buddy_->SetHeartbeat(true);
   network_.RunFor(2s);
   EXPECT_EQ(buddy_->announcer.GetHealthyLinkCount(), 1);
 }
 
 TEST_F(RouterTest, ForwardsWhileAllReplicasSeemDead) {
   TestShard witness(network_, 2);
-  owner_->SetAnsweringProbes(false);
-  buddy_->SetAnsweringProbes(false);
+  owner_->SetHeartbeat(false);
+  buddy_->SetHeartbeat(false);
   network_.RunFor(1s);
   SendFor(10ms);
   network_.RunFor(1ms);

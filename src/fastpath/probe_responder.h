@@ -7,8 +7,8 @@
 
 namespace shardnat::fastpath {
 
-// Turns the untrusted probe between `datagram` and `end` into its echo. A shard with a stopped
-// worker does not answer, so that routers flip to the other replica.
+// Turns the untrusted probe between `datagram` and `end` into its echo. It reports a stopped
+// worker, so that routers prefer the other replica.
 template <typename Memory>
 Counter AnswerProbe(Memory& memory, ShardEntry& shard, uint64_t now_ns, uint8_t* datagram,
                     const uint8_t* end) {
@@ -24,14 +24,17 @@ Counter AnswerProbe(Memory& memory, ShardEntry& shard, uint64_t now_ns, uint8_t*
   tunnel::StoreShared(tunnel::GetElement(shard.probed_rounds, path), round);
 
   uint64_t finished_time_ns = now_ns;
+  uint64_t heartbeat_end_ns = UINT64_MAX;
 #pragma GCC unroll 1
   for (uint32_t index = 0; index < kMaxWorkerCount && index < shard.settings.worker_count;
        ++index) {
     const WorkerEntry& worker = shard.workers[index];
-    if (now_ns >= tunnel::LoadShared(worker.heartbeat_end_ns)) return Counter::kProbeIgnored;
+    heartbeat_end_ns = std::min(heartbeat_end_ns, tunnel::LoadShared(worker.heartbeat_end_ns));
     finished_time_ns = std::min(finished_time_ns, tunnel::LoadShared(worker.finished_time_ns));
   }
-  const uint64_t lag_us = (now_ns - finished_time_ns + 999) / 1000;
+  const bool has_stopped_worker = now_ns >= heartbeat_end_ns;
+  const uint64_t lag_us =
+      std::min<uint64_t>((now_ns - finished_time_ns + 999) / 1000, Probe::kStoppedWorkerFlag - 1);
 
   std::array<tunnel::RoundReport, tunnel::kReportedRoundCount> reports{};
   tunnel::RunBoundedLoop(UINT16_MAX, [&](uint32_t index) {
@@ -43,7 +46,7 @@ Counter AnswerProbe(Memory& memory, ShardEntry& shard, uint64_t now_ns, uint8_t*
     return true;
   });
   StoreUnaligned<uint32_t>(datagram + offsetof(Probe, worker_lag_us),
-                           std::min<uint64_t>(lag_us, UINT32_MAX));
+                           lag_us | (has_stopped_worker ? Probe::kStoppedWorkerFlag : 0));
   StoreUnaligned(datagram + offsetof(Probe, rounds), reports);
   tunnel::SignAsEcho(key, datagram);
   return Counter::kProbeAnswered;

@@ -482,13 +482,13 @@ TEST_F(TranslatorTest, EchoSumsTheRoundsOfAllCpus) {
   EXPECT_EQ(SendProbe(kRound + 16)->rounds[0], tunnel::RoundReport());
 }
 
-TEST_F(TranslatorTest, EchoReportsTheSlowestWorkerUntilItsHeartbeatEnds) {
+TEST_F(TranslatorTest, EchoReportsTheSlowestWorkerAndTheEndOfItsHeartbeat) {
   EXPECT_EQ(SendProbe(1)->worker_lag_us, 0);
   ReportWorkerProgress(tables_, 1, now_ - 3ms, now_ + 100ms);
   now_ += 99ms;
   EXPECT_EQ(SendProbe(2)->worker_lag_us, 102'000);
   now_ += 1ms;
-  EXPECT_FALSE(SendProbe(3));
+  EXPECT_EQ(SendProbe(3)->worker_lag_us, 103'000 | tunnel::Probe::kStoppedWorkerFlag);
   ExpectTranslated(flow_);
 }
 

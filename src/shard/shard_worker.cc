@@ -234,7 +234,9 @@ bool ShardWorker::AdoptNewestTenants() {
 void ShardWorker::DistributeClusterChange() {
   context_.data_path.SetTenants(context_.cluster_state->tenants);
   if (const placement::MapPointer& map = GetMap()) {
-    context_.announcer.SetMapVersion(map->version(), map->slices().front().id);
+    std::vector<SliceId> slices;
+    for (const placement::SliceEntry& slice : map->slices()) slices.push_back(slice.id);
+    context_.announcer.SetMap(map->version(), std::move(slices));
   }
   for (const auto& [id, slice] : slices_) slice->HandleClusterChange();
 }

@@ -256,6 +256,9 @@ struct Probe {
   static constexpr uint8_t kUnhealthyRouteUnit = 0x04;
   static constexpr uint8_t kMaxUnhealthyRouteCount = 0xff / kUnhealthyRouteUnit;
 
+  // In `worker_lag_us`: a worker has stopped, so the shard only translates its existing sessions.
+  static constexpr uint32_t kStoppedWorkerFlag = 0x8000'0000;
+
   HopHeader hop;  // Only `version` and `type` are used.
   Mac mac = 0;
   Round round = 0;  // The round that the probe ends.

@@ -71,6 +71,7 @@ void NextHopMonitor::HandleEcho(Time now, NextHopId id, const Probe& echo) {
   next_hop.echoed_state = {echo.impairment != 0 ? PathHealth::kDegraded : PathHealth::kHealthy,
                            echo.route_count, (echo.impairment & Probe::kFailingRouteFlag) != 0,
                            static_cast<uint8_t>(echo.impairment / Probe::kUnhealthyRouteUnit)};
+  next_hop.has_stopped_worker = (echo.worker_lag_us & Probe::kStoppedWorkerFlag) != 0;
   Time& answered_probe_time = answered_probe_times_[next_hop.GetKind()];
   answered_probe_time = std::max(answered_probe_time, probe_time);
   ReportState(now, id, next_hop);
@@ -78,7 +79,7 @@ void NextHopMonitor::HandleEcho(Time now, NextHopId id, const Probe& echo) {
   RecountLastRound(id, next_hop);
   // The probe arrived after `probe_time`, so this errs towards a replay. So does the margin for a
   // clock that is 5% slower, on which a stopped worker would seem to advance.
-  const Duration lag = std::chrono::microseconds(echo.worker_lag_us);
+  const Duration lag = std::chrono::microseconds(echo.worker_lag_us & ~Probe::kStoppedWorkerFlag);
   const Time finished_time = lag == 0s ? kNever : probe_time - lag - lag / 16;
   for (size_t position = 0; position <= index; ++position) {
     EndedRound& round = next_hop.rounds[position];
@@ -155,8 +156,13 @@ void NextHopMonitor::RunTick(Time now) {
       EndRound(now, id, next_hop);
     }
     next_hop.has_echoed = false;
-    if (next_hop.is_up || !next_hop.has_failed) continue;
-    for (EndedRound& round : next_hop.rounds) ReplayRound(id, round);
+    for (EndedRound& round : next_hop.rounds) {
+      // Of a confirmed round, only what the fast path has left to the worker remains.
+      if (next_hop.is_up ? next_hop.has_stopped_worker && round.confirmation_time != kNever
+                         : next_hop.has_failed) {
+        ReplayRound(id, round);
+      }
+    }
   }
 }
 
@@ -241,6 +247,7 @@ void NextHopMonitor::ReportState(Time now, NextHopId id, NextHop& next_hop) {
     state.health = PathHealth::kDegraded;
   }
   state.is_failing |= next_hop.quality.IsFailing(now);
+  if (next_hop.is_up && next_hop.has_stopped_worker) state = {.only_translates = true};
   if (state != next_hop.state)
     delegate_.HandleStateChange(id, std::exchange(next_hop.state, state));
 }

@@ -33,6 +33,7 @@ struct NextHopState {
   bool is_failing = true;                 // Unhealthy, and not only because of a hold-down.
   uint8_t unhealthy_route_count = 0;      // See Probe::kUnhealthyRouteUnit.
   bool has_both_faults = false;           // The router is impaired, and the path to it is degraded.
+  bool only_translates = false;  // A shard that is down, but whose fast path still answers.
 };
 
 // The sending end of the paths from a router to shards and routers, or from a host to routers. It
@@ -139,8 +140,9 @@ class NextHopMonitor {
     Duration round_trip{};
     Time duplicate_time = Time::min();  // When an echo last counted more datagrams than were sent.
     bool is_up = false;
-    bool has_failed = false;  // It has been up and then down.
-    bool has_echoed = false;  // Since the last tick.
+    bool has_failed = false;          // It has been up and then down.
+    bool has_stopped_worker = false;  // See Probe::kStoppedWorkerFlag.
+    bool has_echoed = false;          // Since the last tick.
     int miss_count = 0;
     int missing_echo_count = 1;  // Until it is up.
   };

@@ -25,8 +25,8 @@ void RouteAnnouncer::SetRouters(std::span<const RouterAddress> routers) {
   PublishState();
 }
 
-void RouteAnnouncer::SetMapVersion(MapVersion version, SliceId first_slice) {
-  first_slice_ = first_slice;
+void RouteAnnouncer::SetMap(MapVersion version, std::vector<SliceId> slices) {
+  map_slices_ = std::move(slices);
   if (std::exchange(map_version_, version) != version) PublishState();
 }
 
@@ -40,11 +40,14 @@ void RouteAnnouncer::Withdraw(SliceId slice) {
 }
 
 void RouteAnnouncer::PublishState() {
-  ShardState state{map_version_};
+  ShardState state{.map_version = map_version_, .map_slices = map_slices_};
   for (const auto& [slice, announcement] : announcements_) {
     state.announcements.push_back(announcement);
   }
-  if (exporter_) exporter_(state.announcements, first_slice_);
+  if (exporter_) {
+    exporter_(state.announcements,
+              map_slices_.empty() ? std::nullopt : std::optional(map_slices_.front()));
+  }
   const std::string bytes = EncodeState(state);
   for (const Router& router : routers_) router.link->PublishState(AsBytes(bytes));
 }

@@ -27,8 +27,8 @@ class RouteAnnouncer {
 
   // Connects to `routers`, and disconnects from all others.
   void SetRouters(std::span<const RouterAddress> routers);
-  // `first_slice` has the lowest id in that map.
-  void SetMapVersion(MapVersion version, SliceId first_slice);
+  // `slices` are those of that map, in order.
+  void SetMap(MapVersion version, std::vector<SliceId> slices);
 
   // Replaces the announcement of its slice. Both methods are cheap when they change nothing.
   void Announce(const Announcement& announcement);
@@ -58,7 +58,7 @@ class RouteAnnouncer {
   const Exporter exporter_;
   std::vector<Router> routers_;
   MapVersion map_version_ = 0;
-  std::optional<SliceId> first_slice_;
+  std::vector<SliceId> map_slices_;
   absl::btree_map<SliceId, Announcement> announcements_;
 };
 

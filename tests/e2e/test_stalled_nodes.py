@@ -40,11 +40,13 @@ def test_stalls_lose_nothing_and_a_crash_during_them_breaks_no_flow(cluster, tra
     traffic.open_flows(8)
 
 
-@pytest.mark.parametrize("fabric", ["bgp"])
+@pytest.mark.parametrize("fabric", ["router", "bgp"])
 def test_flows_outlive_every_shard_process(start_cluster, start_traffic, fabric):
     cluster = start_cluster(fabric=fabric, shards=2, hosts=1, tenants=1)
     traffic = start_traffic(cluster)
     traffic.open_flows(16, interval_s=0.05)
+    traffic.audit_flows()
+    time.sleep(1)  # XDP learns the next hops in this time.
     process_ids = [cluster.describe_node(shard)["pid"] for shard in ("shard-0", "shard-1")]
     for signal_number in (signal.SIGSTOP, signal.SIGKILL):
         for process_id in process_ids:
