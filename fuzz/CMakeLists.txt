@@ -12,5 +12,5 @@ foreach(source IN LISTS fuzzer_sources)
   endif()
   target_link_libraries(${name} PRIVATE shardnat::fastpath_testing shardnat::nat_testing
                                         shardnat::packet_testing shardnat::wire_testing
-                                        shardnat::fabric shardnat::shard)
+                                        shardnat::api shardnat::fabric shardnat::shard)
 endforeach()

@@ -33,7 +33,7 @@ The goal was one. The record must come before the host has the attachment, or tw
 a record with a new move counter supersedes a VM that only the host's `[[vms]]` has, even if the host then refuses the request. And a silent host would leave
 a reservation that nobody may free, since the request may still arrive; with a tenth of the hosts silent, that is ten a second.
 So a read-only request comes first, and returns the host's endpoint and VMs. The second request attaches and waits for the gateway's answer, which
-used to be a poll.
+used to be a poll. Both share one connection.
 
 A repeated attach sends the attachment that the host already has. It used to issue a new move counter and copy the flows.
 

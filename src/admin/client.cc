@@ -73,9 +73,12 @@ bool IsCredentialError(const absl::Status& error) {
 absl::StatusOr<nlohmann::json> SendRequest(const Address& address, const Credentials& credentials,
                                            const Request& request) {
   static const CURLcode initialization = curl_global_init(CURL_GLOBAL_DEFAULT);
-  const std::unique_ptr<CURL, void (*)(CURL*)> handle(curl_easy_init(), curl_easy_cleanup);
+  std::shared_ptr<void> own_handle;
+  std::shared_ptr<void>& handle = request.connection ? request.connection->curl_handle : own_handle;
+  if (handle == nullptr) handle.reset(curl_easy_init(), curl_easy_cleanup);
   SHARDNAT_CHECK(initialization == CURLE_OK && handle != nullptr);
   CURL* const curl = handle.get();
+  curl_easy_reset(curl);  // Keeps the connection.
 
   std::string origin = "http://localhost";
   absl::StatusOr<ShortSocketPath> socket_path;
@@ -102,9 +105,11 @@ absl::StatusOr<nlohmann::json> SendRequest(const Address& address, const Credent
   }
   const std::unique_ptr<curl_slist, void (*)(curl_slist*)> headers(
       curl_slist_append(nullptr, "Content-Type: application/json"), curl_slist_free_all);
+  if (request.connection != nullptr) curl_slist_append(headers.get(), "Connection: keep-alive");
+  curl_easy_setopt(curl, CURLOPT_HTTPHEADER, headers.get());
   if (!request.body.is_null()) {
-    curl_easy_setopt(curl, CURLOPT_HTTPHEADER, headers.get());
     curl_easy_setopt(curl, CURLOPT_COPYPOSTFIELDS, FormatJson(request.body).c_str());
+    if (request.is_put) curl_easy_setopt(curl, CURLOPT_CUSTOMREQUEST, "PUT");
   }
   std::string response;
   curl_easy_setopt(curl, CURLOPT_WRITEFUNCTION, AppendResponse);

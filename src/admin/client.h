@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <nlohmann/json.hpp>
 #include <string>
 
@@ -9,10 +10,17 @@
 
 namespace shardnat::admin {
 
+// Lets consecutive requests to one server share a TLS handshake. For one thread at a time.
+struct SharedConnection {
+  std::shared_ptr<void> curl_handle;
+};
+
 struct Request {
   std::string path;     // "/v1/status"
   nlohmann::json body;  // Null for GET; anything else is sent with POST.
   Duration timeout = 5s;
+  bool is_put = false;  // Sends `body` with PUT instead.
+  SharedConnection* connection = nullptr;
 };
 
 struct Credentials {

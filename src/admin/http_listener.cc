@@ -22,6 +22,7 @@
 #include <map>
 #include <thread>
 
+#include "absl/strings/str_split.h"
 #include "admin/address.h"
 #include "admin/json.h"
 #include "base/status.h"
@@ -37,7 +38,6 @@ using boost::beast::bind_front_handler;
 using boost::system::error_code;
 using Protocol = asio::generic::stream_protocol;
 
-constexpr size_t kHandlerThreadCount = 4;
 constexpr Duration kAcceptRetryDelay = 100ms;
 // Closing a socket with unread input sends a RST, which can destroy the response at the client.
 constexpr Duration kLingerTimeout = 1s;
@@ -53,6 +53,7 @@ http::status GetHttpStatus(absl::StatusCode code) {
     case absl::StatusCode::kNotFound:
     case absl::StatusCode::kUnimplemented:
       return http::status::not_found;
+    case absl::StatusCode::kAborted:
     case absl::StatusCode::kAlreadyExists:
     case absl::StatusCode::kFailedPrecondition:
       return http::status::conflict;
@@ -96,6 +97,10 @@ uint32_t GetSourceAddress(const Protocol::endpoint& peer) {
 
 }  // namespace
 
+int GetHttpStatusCode(const absl::Status& error) {
+  return static_cast<int>(GetHttpStatus(error.code()));
+}
+
 absl::Status ValidateTlsFiles(const TlsFiles& files) { return CreateTlsContext(files).status(); }
 
 // Only `io_thread` touches the sockets and `connections`.
@@ -113,7 +118,7 @@ struct HttpListener::Implementation {
   asio::steady_timer accept_timer{io_context};
   Protocol::endpoint accepted_peer;
   std::list<std::shared_ptr<Connection>> connections;  // Oldest first.
-  asio::thread_pool handler_pool{kHandlerThreadCount};
+  asio::thread_pool handler_pool{limits.handler_thread_count};
   std::jthread io_thread;
 };
 
@@ -123,16 +128,13 @@ class HttpListener::Connection : public std::enable_shared_from_this<Connection>
   enum class Phase : uint8_t { kLingering, kUnauthorized, kAuthorized, kInHandler };
 
   Connection(Implementation& listener, Protocol::socket socket, uint32_t source_address)
-      : listener_(listener), socket_(std::move(socket)), source_address_(source_address) {
-    parser_.header_limit(limits_.header_bytes);
-    parser_.body_limit(limits_.body_bytes);
-  }
+      : listener_(listener), socket_(std::move(socket)), source_address_(source_address) {}
 
   Phase phase() const { return phase_; }
   uint32_t source_address() const { return source_address_; }
 
   void Start() {
-    SetTimeout(limits_.request_timeout);
+    PrepareForRequest();
     if (!listener_.tls_context) return ReadRequest();
     tls_stream_.emplace(socket_, *listener_.tls_context);
     tls_stream_->async_handshake(asio::ssl::stream_base::server,
@@ -161,9 +163,20 @@ class HttpListener::Connection : public std::enable_shared_from_this<Connection>
     });
   }
 
+  void PrepareForRequest() {
+    phase_ = Phase::kUnauthorized;
+    parser_.emplace();
+    parser_->header_limit(limits_.header_bytes);
+    parser_->body_limit(limits_.body_bytes);
+    header_size_ = 0;
+    response_ = {};
+    keeps_connection_ = false;
+    SetTimeout(limits_.request_timeout);
+  }
+
   void ReadRequest() {
     UseStream([this](auto& stream) {
-      http::async_read_some(stream, buffer_, parser_,
+      http::async_read_some(stream, buffer_, *parser_,
                             bind_front_handler(&Connection::HandleInput, shared_from_this()));
     });
   }
@@ -173,29 +186,36 @@ class HttpListener::Connection : public std::enable_shared_from_this<Connection>
     if (phase_ == Phase::kUnauthorized) header_size_ += byte_count;
     if (header_size_ > limits_.header_bytes) return RefuseRequest(http::error::header_limit);
     if (error) return RefuseRequest(error);
-    if (phase_ == Phase::kUnauthorized && parser_.is_header_done() && !AcceptHeader()) return;
-    if (!parser_.is_done()) return ReadRequest();
+    if (phase_ == Phase::kUnauthorized && parser_->is_header_done() && !AcceptHeader()) return;
+    if (!parser_->is_done()) return ReadRequest();
 
     phase_ = Phase::kInHandler;
+    keeps_connection_ =
+        parser_->keep_alive() &&
+        (limits_.keeps_connections_by_default ||
+         boost::beast::iequals(parser_->get()[http::field::connection], "keep-alive"));
     timer_.cancel();
-    request_.body = std::move(parser_.get().body());
+    request_.body = std::move(parser_->get().body());
     asio::post(listener_.handler_pool,
                bind_front_handler(&Connection::RunHandler, shared_from_this()));
   }
 
   // Returns false after starting a response.
   bool AcceptHeader() {
-    const auto& header = parser_.get();
-    const std::string target(header.target());
+    const auto& header = parser_->get();
+    const std::pair<std::string, std::string> target =
+        absl::StrSplit(std::string(header.target()), absl::MaxSplits('?', 1));
     request_ = {.method = IsHeadRequest() ? "GET" : std::string(header.method_string()),
-                .path = target.substr(0, target.find('?')),
+                .path = target.first,
+                .query = target.second,
+                .source_address = {ntohl(source_address_)},
                 .host = std::string(header[http::field::host]),
                 .authorization = std::string(header[http::field::authorization]),
                 .content_type = std::string(header[http::field::content_type])};
     const auto transfer_encoding = header[http::field::transfer_encoding];
     if (const absl::Status access = listener_.service.check_access(request_); !access.ok()) {
       SendError(GetHttpStatus(access.code()), access);
-    } else if (parser_.content_length().value_or(0) > limits_.body_bytes) {
+    } else if (parser_->content_length().value_or(0) > limits_.body_bytes) {
       RefuseRequest(http::error::body_limit);
     } else if (header.count(http::field::content_encoding) > 0 ||
                !(transfer_encoding.empty() ||
@@ -208,7 +228,7 @@ class HttpListener::Connection : public std::enable_shared_from_this<Connection>
     return phase_ == Phase::kAuthorized;
   }
 
-  bool IsHeadRequest() const { return parser_.get().method() == http::verb::head; }
+  bool IsHeadRequest() const { return parser_->get().method() == http::verb::head; }
 
   void RefuseRequest(const error_code& error) {
     if (error == http::error::body_limit) {
@@ -240,13 +260,15 @@ class HttpListener::Connection : public std::enable_shared_from_this<Connection>
 
   void SendResult(absl::StatusOr<HttpContent> content) {
     phase_ = Phase::kAuthorized;
-    if (content.ok()) return SendResponse(http::status::ok, *std::move(content));
-    SendError(GetHttpStatus(content.status().code()), content.status());
+    if (!content.ok()) return SendError(GetHttpStatus(content.status().code()), content.status());
+    const auto status = static_cast<http::status>(content->status);
+    SendResponse(status, *std::move(content));
   }
 
   void SendError(http::status status, const absl::Status& error) {
     if (status == http::status::unauthorized) {
-      response_.set(http::field::www_authenticate, "Basic realm=\"shardnat\"");
+      response_.set(http::field::www_authenticate,
+                    listener_.service.authentication_scheme + " realm=\"shardnat\"");
     }
     SendResponse(status, {kJsonContentType, FormatJson({{"code", error.raw_code()},
                                                         {"error", std::string(error.message())}})});
@@ -254,19 +276,25 @@ class HttpListener::Connection : public std::enable_shared_from_this<Connection>
 
   void SendResponse(http::status status, HttpContent content) {
     response_.result(status);
-    response_.keep_alive(false);
-    response_.set(http::field::content_type, content.type);
-    response_.content_length(content.body.size());
+    response_.keep_alive(keeps_connection_);
+    if (status != http::status::no_content) {
+      response_.set(http::field::content_type, content.type);
+      response_.content_length(content.body.size());
+    }
     if (!IsHeadRequest()) response_.body() = std::move(content.body);
     SetTimeout(limits_.response_timeout);
     UseStream([this](auto& stream) {
       http::async_write(stream, response_,
-                        bind_front_handler(&Connection::StartLingering, shared_from_this()));
+                        bind_front_handler(&Connection::FinishResponse, shared_from_this()));
     });
   }
 
-  void StartLingering(const error_code& error, size_t /*byte_count*/) {
+  void FinishResponse(const error_code& error, size_t /*byte_count*/) {
     if (error || !socket_.is_open()) return Close();
+    if (keeps_connection_) {
+      PrepareForRequest();
+      return ReadRequest();
+    }
     phase_ = Phase::kLingering;
     shutdown(socket_.native_handle(), SHUT_WR);
     SetTimeout(kLingerTimeout);
@@ -289,9 +317,10 @@ class HttpListener::Connection : public std::enable_shared_from_this<Connection>
   Phase phase_ = Phase::kUnauthorized;
   // Its size also bounds a chunk's header and the trailer.
   boost::beast::flat_buffer buffer_{limits_.header_bytes};
-  http::request_parser<http::string_body> parser_;
+  std::optional<http::request_parser<http::string_body>> parser_;
   // The parser's own limit misses a header that arrives in small parts.
   size_t header_size_ = 0;
+  bool keeps_connection_ = false;  // Only after a whole request.
   HttpRequest request_;
   http::response<http::string_body> response_;
 };

@@ -14,8 +14,10 @@
 namespace shardnat::admin {
 
 struct HttpRequest {
-  std::string method;  // "GET" also stands for HEAD.
-  std::string path;    // Without the query string.
+  std::string method;          // "GET" also stands for HEAD.
+  std::string path;            // Without the query string.
+  std::string query;           // Without the question mark.
+  Ipv4Address source_address;  // 0.0.0.0 for a Unix socket.
   std::string host;
   std::string authorization;
   std::string content_type;
@@ -25,7 +27,11 @@ struct HttpRequest {
 struct HttpContent {
   std::string type;
   std::string body;
+  int status = 200;
 };
+
+// The HTTP status with which the listener sends `error`.
+int GetHttpStatusCode(const absl::Status& error);
 
 // An error of either function is sent as {"code": NUMBER, "error": MESSAGE}.
 struct HttpService {
@@ -33,6 +39,7 @@ struct HttpService {
   std::function<absl::Status(const HttpRequest&)> check_access;
   // Is called on several threads at once.
   std::function<absl::StatusOr<HttpContent>(const HttpRequest&)> handle_request;
+  std::string authentication_scheme = "Basic";  // Which a response with status 401 asks for.
 };
 
 struct HttpLimits {
@@ -40,7 +47,11 @@ struct HttpLimits {
   size_t body_bytes = 1 << 20;
   // A further connection replaces one that waits for its client, preferably one without access.
   size_t connection_count = 128;
-  Duration request_timeout = 10s;  // From the start of the connection to the end of the body.
+  size_t handler_thread_count = 4;
+  // Otherwise a connection carries a further request only after "Connection: keep-alive".
+  bool keeps_connections_by_default = false;
+  // From the start of the connection, or the previous response, to the end of the body.
+  Duration request_timeout = 10s;
   Duration response_timeout = 30s;
 };
 
@@ -52,7 +63,7 @@ struct TlsFiles {
 
 absl::Status ValidateTlsFiles(const TlsFiles& files);
 
-// Serves one HTTP/1.1 request on each connection to one socket. No thread waits for a client.
+// Serves HTTP/1.1 on one socket. No thread waits for a client.
 class HttpListener {
  public:
   HttpListener(HttpService service, HttpLimits limits);

@@ -47,7 +47,7 @@ void ReadManifestFields(const nlohmann::json& json, Manifest& manifest) {
 std::string DescribeNodes(const Manifest& manifest) {
   std::vector<std::string> ranges;
   for (const MachineKind kind : {MachineKind::kShard, MachineKind::kHost, MachineKind::kRouter,
-                                 MachineKind::kEtcd, MachineKind::kBorder}) {
+                                 MachineKind::kEtcd, MachineKind::kBorder, MachineKind::kApi}) {
     const std::vector<Machine> machines = manifest.GetMachines(kind);
     if (machines.empty()) continue;
     ranges.push_back(machines.front().name);
@@ -59,7 +59,8 @@ std::string DescribeNodes(const Manifest& manifest) {
 }  // namespace
 
 std::string_view GetName(MachineKind kind) {
-  constexpr std::array kNames = {"operator", "etcd", "router", "shard", "host", "border", "guest"};
+  constexpr std::array kNames = {"operator", "etcd",   "router", "shard",
+                                 "host",     "border", "guest",  "api"};
   return kNames.at(ToNumber(kind));
 }
 
@@ -142,6 +143,7 @@ Manifest CreateManifest(const std::filesystem::path& state_directory,
   add_machines(MachineKind::kShard, options.shard_count);
   add_machines(MachineKind::kHost, options.host_count);
   manifest.AddMachine(MachineKind::kBorder);
+  manifest.AddMachine(MachineKind::kApi);
   return manifest;
 }
 

@@ -15,6 +15,7 @@ namespace shardnat::cluster {
 
 inline constexpr uint16_t kFabricPort = 7400;  // The base UDP port of every node.
 inline constexpr uint16_t kAdminPort = 7399;
+inline constexpr uint16_t kApiPort = 7390;
 inline constexpr uint16_t kEtcdClientPort = 2379;
 inline constexpr uint16_t kEtcdPeerPort = 2380;
 // The namespace of the servers. Its only device leads to the border router.
@@ -28,6 +29,7 @@ enum class MachineKind : uint8_t {
   kHost,
   kBorder,  // Connects the namespace `internet` to the underlay. Its node is BIRD.
   kGuest,   // Runs no process of the cluster's.
+  kApi,
 };
 std::string_view GetName(MachineKind kind);
 
@@ -47,9 +49,8 @@ struct Machine {
   std::string GetUrl(uint16_t port) const { return "http://" + ToString(Endpoint{address, port}); }
   bool HasDerivedKeys() const { return kind == MachineKind::kHost; }
   bool RunsNode() const { return kind != MachineKind::kOperator && kind != MachineKind::kGuest; }
-  bool RunsShardnat() const {
-    return RunsNode() && kind != MachineKind::kEtcd && kind != MachineKind::kBorder;
-  }
+  // Whether it runs a node with keys and an admin API.
+  bool RunsShardnat() const { return CanRunXdp() || kind == MachineKind::kHost; }
   bool CanRunXdp() const { return kind == MachineKind::kShard || kind == MachineKind::kRouter; }
 };
 
@@ -92,6 +93,7 @@ struct Manifest {
 
   std::filesystem::path GetClusterKeyPath() const { return GetNodesDirectory() / "cluster.key"; }
   std::filesystem::path GetAdminTokenPath() const { return GetNodesDirectory() / "admin.token"; }
+  std::filesystem::path GetApiTokenPath() const { return GetNodesDirectory() / "api.token"; }
   std::filesystem::path GetMonitoringTokenPath() const {
     return GetNodesDirectory() / "monitoring.token";
   }

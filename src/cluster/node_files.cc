@@ -79,6 +79,29 @@ toml::table MakeNodeTable(const Manifest& manifest, const Machine& machine) {
   return table;
 }
 
+toml::table MakeOperatorTable(const Manifest& manifest, const toml::array& nodes) {
+  return toml::table{{"admin_token_file", manifest.GetAdminTokenPath().native()},
+                     {"cluster_key_file", manifest.GetClusterKeyPath().native()},
+                     {"etcd", MakeEtcdTable(manifest)},
+                     {"nodes", nodes}};
+}
+
+// Unlike a command, the API calls nodes over TCP from its own machine, as in a deployment.
+absl::Status WriteApiFiles(const Manifest& manifest, const Machine& api) {
+  toml::array nodes;
+  for (const Machine& machine : manifest.machines) {
+    if (!machine.RunsShardnat()) continue;
+    nodes.push_back(toml::table{{"id", machine.name},
+                                {"admin", ToString(Endpoint{machine.address, kAdminPort})}});
+  }
+  RETURN_IF_ERROR(os::CreateDirectories(manifest.GetNodeDirectory(api)));
+  RETURN_IF_ERROR(WriteToml(operations::GetOperatorConfigPath(manifest.GetNodeDirectory(api)),
+                            MakeOperatorTable(manifest, nodes)));
+  return WriteToml(manifest.GetConfigPath(api),
+                   toml::table{{"listen", ToString(Endpoint{api.address, kApiPort})},
+                               {"audit_log", "audit.jsonl"}});
+}
+
 }  // namespace
 
 absl::Status WriteNodeKeys(const Manifest& manifest, const Machine& machine) {
@@ -88,6 +111,7 @@ absl::Status WriteNodeKeys(const Manifest& manifest, const Machine& machine) {
 }
 
 absl::Status WriteNodeFiles(const Manifest& manifest, const Machine& machine) {
+  if (machine.kind == MachineKind::kApi) return WriteApiFiles(manifest, machine);
   if (!machine.RunsShardnat()) return absl::OkStatus();
   RETURN_IF_ERROR(os::CreateDirectories(manifest.GetNodeDirectory(machine)));
   RETURN_IF_ERROR(WriteNodeKeys(manifest, machine));
@@ -101,12 +125,9 @@ absl::Status WriteOperatorConfig(const Manifest& manifest) {
     nodes.push_back(toml::table{{"id", machine.name},
                                 {"admin", manifest.GetAdminSocketPath(machine).native()}});
   }
-  return WriteToml(operations::GetOperatorConfigPath(manifest.state_directory),
-                   toml::table{{"network_namespace", manifest.GetOperatorNamespace().native()},
-                               {"admin_token_file", manifest.GetAdminTokenPath().native()},
-                               {"cluster_key_file", manifest.GetClusterKeyPath().native()},
-                               {"etcd", MakeEtcdTable(manifest)},
-                               {"nodes", nodes}});
+  toml::table table = MakeOperatorTable(manifest, nodes);
+  table.insert("network_namespace", manifest.GetOperatorNamespace().native());
+  return WriteToml(operations::GetOperatorConfigPath(manifest.state_directory), table);
 }
 
 }  // namespace shardnat::cluster

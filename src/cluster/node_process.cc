@@ -4,11 +4,13 @@
 
 #include "absl/strings/ascii.h"
 #include "admin/client.h"
+#include "admin/token.h"
 #include "base/status.h"
 #include "cluster/border_router.h"
 #include "cluster/network.h"
 #include "cluster/node_settings.h"
 #include "config/node_config.h"
+#include "os/network_namespace.h"
 #include "os/polling.h"
 #include "os/scheduling.h"
 
@@ -98,11 +100,25 @@ absl::Status CheckNodeIsAlive(const Manifest& manifest, const Machine& machine) 
                                 last_lines);
 }
 
+absl::Status CheckApiIsReady(const Manifest& manifest, const Machine& machine) {
+  ASSIGN_OR_RETURN(const std::string token, admin::ReadTokenFile(manifest.GetApiTokenPath()));
+  return os::RunInNetworkNamespace(machine.network_namespace, [&] {
+    const absl::Status status =
+        admin::SendRequest(Endpoint{machine.address, kApiPort}, {token}, {"/v1/hosts"}).status();
+    if (status.ok()) return absl::OkStatus();
+    return absl::UnavailableError(machine.name + ": " + std::string(status.message()));
+  });
+}
+
 absl::Status WaitForNodeStart(const Manifest& manifest, const Machine& machine) {
-  if (!machine.RunsShardnat()) return absl::OkStatus();
-  const Duration timeout = machine.kind == MachineKind::kShard ? kShardStartTimeout : kStartTimeout;
+  const bool is_api = machine.kind == MachineKind::kApi;
+  if (!machine.RunsShardnat() && !is_api) return absl::OkStatus();
+  // These two do not answer without etcd.
+  const Duration timeout =
+      machine.kind == MachineKind::kShard || is_api ? kShardStartTimeout : kStartTimeout;
   const absl::Status status = os::RetryWhileUnavailable(timeout, kNodePollInterval, [&] {
     RETURN_IF_ERROR(CheckNodeIsAlive(manifest, machine));
+    if (is_api) return CheckApiIsReady(manifest, machine);
     return admin::SendRequest(manifest.GetAdminSocketPath(machine), {}, {"/v1/status"}).status();
   });
   return absl::IsDeadlineExceeded(status) ? absl::OkStatus() : status;

@@ -20,4 +20,7 @@ absl::Status CheckNodeIsAlive(const Manifest& manifest, const Machine& machine);
 // does not answer before it has reached etcd, which may be down. Returns at once for etcd and BIRD.
 absl::Status WaitForNodeStart(const Manifest& manifest, const Machine& machine);
 
+// Fails with kUnavailable unless the API on `machine` accepts the cluster's token.
+absl::Status CheckApiIsReady(const Manifest& manifest, const Machine& machine);
+
 }  // namespace shardnat::cluster

@@ -1,5 +1,6 @@
 #include "cluster/startup.h"
 
+#include "api/tokens.h"
 #include "base/status.h"
 #include "cluster/border_router.h"
 #include "cluster/network.h"
@@ -69,6 +70,7 @@ absl::Status CheckReadiness(const Manifest& manifest, const ClusterStatus& statu
       return absl::UnavailableError(router.name + " waits for uplink.route_propagation");
     }
   }
+  RETURN_IF_ERROR(CheckApiIsReady(manifest, manifest.GetMachines(MachineKind::kApi).front()));
   return CheckBorderRoutes(manifest, prefixes);
 }
 
@@ -107,6 +109,9 @@ absl::Status StartCluster(Manifest& manifest, const std::function<bool()>& is_ca
   };
   RETURN_IF_ERROR(wait_until(CheckNodesHaveStarted));
   RETURN_IF_ERROR(AddShards(*client, shards));
+  RETURN_IF_ERROR(api::CreateToken(client->GetStore(),
+                                   {.name = "local", .scopes = {std::string(api::kAdminScope)}},
+                                   manifest.GetApiTokenPath()));
   RETURN_IF_ERROR(AttachVms(manifest, *client));
   RETURN_IF_ERROR(wait_until(std::bind_front(CheckReadiness, std::cref(manifest))));
   return ConfigureInternetDevice(manifest);

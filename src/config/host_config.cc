@@ -30,6 +30,13 @@ absl::StatusOr<HostConfig> LoadHostConfig(const Source& source) {
   }
   for (const std::string& prefix : reader.ListTables("vms"))
     config.vms.push_back(ReadVm(reader, prefix));
+  reader.ReadArray("api.endpoints", config.api.endpoints, ParseEndpoint);
+  reader.Read("api.token_file", config.api.token_file);
+  reader.Read("api.ca_file", config.api.ca_file);
+  if (!config.api.endpoints.empty()) {
+    for (const char* key : {"api.token_file", "admin.listen", "admin.token_file"})
+      reader.Require(key);
+  }
   core.host_keys = ReadKeys(reader);
   RETURN_IF_ERROR(reader.Finish());
   RETURN_IF_ERROR(host::ValidateHostConfig(core));

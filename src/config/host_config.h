@@ -17,10 +17,18 @@ struct VmConfig {
   bool operator==(const VmConfig&) const = default;
 };
 
+// Where a host agent registers itself.
+struct ApiSettings {
+  std::vector<Endpoint> endpoints;  // If there are any, the admin API has a `listen` and a token.
+  std::filesystem::path token_file;
+  std::filesystem::path ca_file;  // Empty for no TLS.
+};
+
 struct HostConfig {
   NodeSettings node;
   host::HostConfig core;
   std::vector<VmConfig> vms;
+  ApiSettings api;
   // In `state_directory`; empty without one.
   std::filesystem::path vm_changes_file;
   std::filesystem::path send_clock_file;

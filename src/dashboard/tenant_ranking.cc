@@ -35,6 +35,7 @@ json TenantRanking::AddSample(const Sample& sample) {
   const auto& tenants = sample.tenants.tenants;
   std::vector<TenantId> refused;
   std::vector<TenantId> largest;
+  refused.reserve(refusals_.size());
   for (const auto& [tenant, refusals] : refusals_) refused.push_back(tenant);
   for (const auto& [tenant, usage] : tenants) {
     if (usage.session_count > 0) largest.push_back(tenant);

@@ -46,7 +46,7 @@ absl::Status CheckAcceptance(OperatorClient& client, const wire::Attachment& att
 absl::StatusOr<Endpoint> ParseHostEndpoint(OperatorClient& client, HostId host,
                                            const nlohmann::json& reply) {
   ASSIGN_OR_RETURN(const Endpoint endpoint, ParseEndpoint(reply.value("listen", "")));
-  RETURN_IF_ERROR(client.GetConfig().CheckTunnelAddress(ToString(host), endpoint.address));
+  RETURN_IF_ERROR(client.CheckTunnelAddress(ToString(host), endpoint.address));
   return endpoint;
 }
 
@@ -102,10 +102,12 @@ absl::StatusOr<Endpoint> FetchHostEndpoint(OperatorClient& client, HostId host) 
 }
 
 absl::StatusOr<HostAttachments> FetchHostAttachments(OperatorClient& client, HostId host,
-                                                     Duration timeout) {
+                                                     Duration timeout,
+                                                     admin::SharedConnection* connection) {
   ASSIGN_OR_RETURN(
       const nlohmann::json reply,
-      client.CallNode(ToString(host), {.path = "/v1/attachments", .timeout = timeout}));
+      client.CallNode(ToString(host),
+                      {.path = "/v1/attachments", .timeout = timeout, .connection = connection}));
   HostAttachments attachments;
   ASSIGN_OR_RETURN(attachments.endpoint, ParseHostEndpoint(client, host, reply));
   ASSIGN_OR_RETURN(attachments.list.vms, ParseVms(reply.value("vms", nlohmann::json::array())));
@@ -118,8 +120,10 @@ absl::Status SendAttachment(OperatorClient& client, const config::VmConfig& vm,
 }
 
 absl::Status InstallAttachment(OperatorClient& client, const config::VmConfig& vm, Duration timeout,
-                               const tunnel::AttachmentToken* replaced) {
+                               const tunnel::AttachmentToken* replaced,
+                               admin::SharedConnection* connection) {
   admin::Request request = MakeAttachRequest(vm, replaced);
+  request.connection = connection;
   request.body["wait"] = true;
   nlohmann::json reply;
   RETURN_IF_ERROR(os::RetryWhileUnavailable(timeout, kHostRetryInterval, [&] {

@@ -46,7 +46,8 @@ absl::StatusOr<Endpoint> FetchHostEndpoint(OperatorClient& client, HostId host);
 
 // One request, which waits for at most `timeout`.
 absl::StatusOr<HostAttachments> FetchHostAttachments(OperatorClient& client, HostId host,
-                                                     Duration timeout);
+                                                     Duration timeout,
+                                                     admin::SharedConnection* connection = nullptr);
 
 // With `replaced`, fails with kAborted unless the host still has that attachment.
 absl::Status SendAttachment(OperatorClient& client, const config::VmConfig& vm,
@@ -56,7 +57,8 @@ absl::Status WaitForAcceptance(OperatorClient& client, const wire::Attachment& a
 // Both of the above. It is one request if the gateway accepts the attachment at once, and repeats
 // that for `timeout` while the host does not answer.
 absl::Status InstallAttachment(OperatorClient& client, const config::VmConfig& vm, Duration timeout,
-                               const tunnel::AttachmentToken* replaced = nullptr);
+                               const tunnel::AttachmentToken* replaced = nullptr,
+                               admin::SharedConnection* connection = nullptr);
 // Succeeds if the host then has neither `attachment` nor an earlier one of its VM.
 absl::Status RemoveFromHost(OperatorClient& client, const wire::Attachment& attachment,
                             DeviceAction device_action = DeviceAction::kKeep);

@@ -70,13 +70,28 @@ absl::StatusOr<std::unique_ptr<OperatorClient>> OperatorClient::Open(
 absl::StatusOr<store::ClusterStatePointer> OperatorClient::ReadState(Duration timeout) {
   ASSIGN_OR_RETURN(store::ClusterStatePointer state,
                    store_->ReadState(timeout, etcd::ListingScope::kWithoutTenants));
+  LearnAddresses(*state);
+  return state;
+}
+
+void OperatorClient::LearnAddresses(const store::ClusterState& state) {
   NodeAddresses addresses = config_.nodes;
   NodeAddresses registered_addresses;
   std::set<std::string> removed_shards;
   const std::lock_guard lock(mutex_);
-  for (const auto& [shard, registration] : state->registrations) {
+  for (const auto& [id, record] : state.hosts) {
+    const std::string name = ToString(id);
+    if (config_.nodes.contains(name)) continue;
+    // Another thread may have learned a later state.
+    store::HostRecord& known = registered_hosts_[name];
+    if (record.generation > known.generation) known = record;
+  }
+  for (const auto& [name, record] : registered_hosts_) {
+    if (!record.is_removed) addresses.emplace(name, record.admin_endpoint);
+  }
+  for (const auto& [shard, registration] : state.registrations) {
     const absl::StatusOr<admin::Address> address = admin::ParseAddress(registration.admin_address);
-    if (WasRemoved(*state, shard) && !included_shards_.contains(shard)) {
+    if (WasRemoved(state, shard) && !included_shards_.contains(shard)) {
       removed_shards.insert(ToString(shard));
     } else if (address.ok()) {
       const admin::Address& listed = addresses.emplace(ToString(shard), *address).first->second;
@@ -88,7 +103,40 @@ absl::StatusOr<store::ClusterStatePointer> OperatorClient::ReadState(Duration ti
   addresses_ = std::move(addresses);
   registered_addresses_ = std::move(registered_addresses);
   removed_shards_ = std::move(removed_shards);
-  return state;
+}
+
+std::optional<store::HostRecord> OperatorClient::FindRegisteredHost(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = registered_hosts_.find(name);
+  return entry == registered_hosts_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+absl::Status OperatorClient::CheckTunnelAddress(const std::string& host, Ipv4Address address) {
+  if (const std::optional<store::HostRecord> record = FindRegisteredHost(host)) {
+    if (record->tunnel_address == address) return absl::OkStatus();
+    return MakeFailedPrecondition("{} reports the tunnel address {}, but its token has {}", host,
+                                  ToString(address), ToString(record->tunnel_address));
+  }
+  // Behind a Unix socket, the agent runs on the operator's own machine.
+  const auto expected = config_.tunnel_addresses.find(host);
+  if (expected == config_.tunnel_addresses.end() || expected->second == address)
+    return absl::OkStatus();
+  return MakeFailedPrecondition(
+      "{} reports the tunnel address {}, but operator.toml has {}; if the host is right, set "
+      "tunnel_address in its [[nodes]] entry",
+      host, ToString(address), ToString(expected->second));
+}
+
+void OperatorClient::ConfirmGatewayKey(const wire::Key& key) {
+  const std::lock_guard lock(mutex_);
+  key_confirmation_ = {key, os::ReadClock()};
+}
+
+bool OperatorClient::IsGatewayKeyConfirmed(const wire::Key& key) {
+  constexpr Duration kMaxConfirmationAge = 5s;
+  const std::lock_guard lock(mutex_);
+  return key_confirmation_ && key_confirmation_->first == key &&
+         os::ReadClock() - key_confirmation_->second < kMaxConfirmationAge;
 }
 
 void OperatorClient::IncludeShards(std::span<const ShardId> shards) {
@@ -100,7 +148,7 @@ absl::StatusOr<store::ClusterStatePointer> OperatorClient::ApplyCheckedChange(
     const etcd::Client::Planner& planner, const std::vector<std::string>& extra_keys) {
   ClusterStatus status;
   RETURN_IF_ERROR(os::RetryWhileUnavailable(kRepairTimeout, kInconsistencyDelay, [&] {
-    status = GetStatus();
+    status = QueryStatus(/*includes_hosts=*/false);
     const bool is_repairing = std::ranges::any_of(status.shards, &ShardStatus::is_ahead_of_store);
     return is_repairing ? MakeLostDataError() : absl::OkStatus();
   }));
@@ -147,10 +195,25 @@ NodeAddresses OperatorClient::GetAddresses() {
   return addresses_;
 }
 
+NodeAddresses OperatorClient::FindAddresses(std::span<const std::string> names) {
+  NodeAddresses addresses;
+  const std::lock_guard lock(mutex_);
+  for (const std::string& name : names) {
+    if (const auto entry = addresses_.find(name); entry != addresses_.end())
+      addresses.insert(*entry);
+  }
+  return addresses;
+}
+
+bool OperatorClient::IsKnownNode(const std::string& name) {
+  return !FindAddresses({&name, 1}).empty();
+}
+
 absl::StatusOr<nlohmann::json> OperatorClient::SendRequest(const std::string& name,
                                                            const admin::Address& address,
                                                            const admin::Request& request) {
-  const admin::Credentials credentials = config_.GetCredentials(name);
+  admin::Credentials credentials = config_.GetCredentials(name);
+  if (const auto host = FindRegisteredHost(name)) credentials.token = host->admin_token;
   absl::StatusOr<nlohmann::json> reply = admin::SendRequest(address, credentials, request);
   if (!absl::IsUnavailable(reply.status())) return reply;
   std::unique_lock lock(mutex_);
@@ -185,10 +248,10 @@ absl::StatusOr<nlohmann::json> OperatorClient::CallNode(const std::string& name,
 
 NodeReplies OperatorClient::CallNodes(std::span<const std::string> names,
                                       const admin::Request& request) {
-  NodeAddresses addresses = GetAddresses();
+  NodeAddresses addresses = FindAddresses(names);
   const auto is_known = [&](const std::string& name) { return addresses.contains(name); };
   if (!std::all_of(names.begin(), names.end(), is_known) && ReadState(kDiscoveryTimeout).ok()) {
-    addresses = GetAddresses();
+    addresses = FindAddresses(names);
   }
   std::vector<absl::StatusOr<nlohmann::json>> results(
       names.size(), absl::NotFoundError("no admin address in operator.toml or etcd"));
@@ -226,11 +289,14 @@ NodeReplies OperatorClient::OmitRetiredShards(NodeReplies replies) {
   return replies;
 }
 
-ClusterStatus OperatorClient::GetStatus() {
+ClusterStatus OperatorClient::GetStatus() { return QueryStatus(!omits_hosts_); }
+
+ClusterStatus OperatorClient::QueryStatus(bool includes_hosts) {
   const Time deadline = os::ReadClock() + kStatusTimeout;
-  const auto query_nodes = [this](bool is_configured, Duration timeout) {
+  const auto query_nodes = [this, includes_hosts](bool is_configured, Duration timeout) {
     std::vector<std::string> names;
     for (const auto& [name, address] : GetAddresses()) {
+      if (!includes_hosts && name.starts_with("host-")) continue;
       if (config_.nodes.contains(name) == is_configured) names.push_back(name);
     }
     return CallNodes(names, {.path = "/v1/status", .timeout = timeout});

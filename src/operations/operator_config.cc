@@ -24,18 +24,6 @@ admin::Credentials OperatorConfig::GetCredentials(const std::string& node) const
           nodes_without_tls.contains(node) ? std::filesystem::path() : admin_ca_file};
 }
 
-absl::Status OperatorConfig::CheckTunnelAddress(const std::string& host,
-                                                Ipv4Address address) const {
-  // Behind a Unix socket, the agent runs on the operator's own machine.
-  const auto expected_address = tunnel_addresses.find(host);
-  if (expected_address == tunnel_addresses.end() || expected_address->second == address)
-    return absl::OkStatus();
-  return MakeFailedPrecondition(
-      "{} reports the tunnel address {}, but operator.toml has {}; if the host is right, set "
-      "tunnel_address in its [[nodes]] entry",
-      host, ToString(address), ToString(expected_address->second));
-}
-
 std::filesystem::path GetOperatorConfigPath(const std::filesystem::path& state_directory) {
   return state_directory / "operator.toml";
 }

@@ -18,7 +18,7 @@ using NodeAddresses = std::map<std::string, admin::Address>;
 // How commands reach a cluster. See deploy/examples/operator.toml.
 struct OperatorConfig {
   etcd::ClientConfig etcd;
-  NodeAddresses nodes;  // A shard that is not listed is found through its registration in etcd.
+  NodeAddresses nodes;  // A shard or host that is not listed is found through its registration.
   std::string admin_token;
   std::string host_admin_token;                    // Defaults to `admin_token`.
   std::map<std::string, std::string> node_tokens;  // They take precedence over those two.
@@ -29,8 +29,6 @@ struct OperatorConfig {
   std::filesystem::path network_namespace;  // From which to connect; empty for the caller's.
 
   admin::Credentials GetCredentials(const std::string& node) const;
-  // Whether an attachment may name the `address` that the untrusted `host` reports as its own.
-  absl::Status CheckTunnelAddress(const std::string& host, Ipv4Address address) const;
 };
 
 std::filesystem::path GetOperatorConfigPath(const std::filesystem::path& state_directory);

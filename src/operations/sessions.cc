@@ -10,21 +10,12 @@ namespace {
 
 using nlohmann::json;
 
-json ToJson(const slice::SessionFilter& filter) {
-  json body = json::object();
-  if (filter.tenant) body["tenant"] = *filter.tenant;
-  if (filter.inside_address) body["vm"] = ToString(*filter.inside_address);
-  if (filter.remote_address) body["remote"] = ToString(*filter.remote_address);
-  if (filter.public_endpoint) body["public"] = ToString(*filter.public_endpoint);
-  return body;
-}
-
 absl::Status ListSliceSessions(OperatorClient& client, const SliceStatus& slice,
                                const slice::SessionFilter& filter,
                                const std::function<void(const json&)>& visit) {
   if (slice.report.is_null()) return absl::UnavailableError("the owner did not answer");
   const std::string owner = ToString(slice.owner);
-  admin::Request request{"/v1/sessions", ToJson(filter)};
+  admin::Request request{"/v1/sessions", MakeSessionQuery(filter)};
   request.body.update({{"slice", slice.id}, {"cursor", 0}});
   while (!request.body["cursor"].is_null()) {
     ASSIGN_OR_RETURN(json page, client.CallNode(owner, request));
@@ -47,6 +38,15 @@ bool HasAllSlices(const ClusterStatus& cluster) {
 }
 
 }  // namespace
+
+json MakeSessionQuery(const slice::SessionFilter& filter) {
+  json body = json::object();
+  if (filter.tenant) body["tenant"] = *filter.tenant;
+  if (filter.inside_address) body["vm"] = ToString(*filter.inside_address);
+  if (filter.remote_address) body["remote"] = ToString(*filter.remote_address);
+  if (filter.public_endpoint) body["public"] = ToString(*filter.public_endpoint);
+  return body;
+}
 
 std::vector<std::string> ListSessions(OperatorClient& client, const slice::SessionFilter& filter,
                                       const std::function<void(const json&)>& visit) {

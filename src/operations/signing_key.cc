@@ -109,14 +109,26 @@ absl::StatusOr<wire::Key> SelectSigningKey(OperatorClient& client,
                                            const std::vector<HostId>& hosts) {
   ASSIGN_OR_RETURN(const wire::KeyRing keys, ReadClusterKeys(client.GetConfig()));
   if (keys.size() == 1) return keys.front();
+  std::vector<std::string> host_names;
+  host_names.reserve(hosts.size());
+  for (const HostId host : hosts) host_names.push_back(ToString(host));
+  NodeReplies replies = FetchKeyIds(client, host_names);
+  const auto have_all_answered = [](const NodeReplies& group) {
+    return std::ranges::all_of(group, [](const auto& reply) { return reply.second.ok(); });
+  };
+  if (client.IsGatewayKeyConfirmed(keys.back()) && have_all_answered(replies) &&
+      ListNodesWithoutKey(replies, keys.back()).empty()) {
+    return keys.back();
+  }
   const bool are_shards_known = client.CheckAllShardsAreKnown().ok();
-  std::vector<std::string> nodes = ListGatewayNodes(client);
-  for (const HostId host : hosts) nodes.push_back(ToString(host));
-  const NodeReplies replies = FetchKeyIds(client, nodes);
+  NodeReplies gateway_replies = FetchKeyIds(client, ListGatewayNodes(client));
+  const bool is_gateway_known = are_shards_known && have_all_answered(gateway_replies);
+  if (is_gateway_known && ListNodesWithoutKey(gateway_replies, keys.back()).empty()) {
+    client.ConfirmGatewayKey(keys.back());
+  }
   // A node that does not say may lack a key that `vm refresh` has not yet put to use.
-  const bool are_all_known =
-      are_shards_known &&
-      std::ranges::all_of(replies, [](const auto& reply) { return reply.second.ok(); });
+  const bool are_all_known = is_gateway_known && have_all_answered(replies);
+  replies.merge(gateway_replies);
   return FindNewestSharedKey(replies, are_all_known ? keys : OmitUnusedKeys(client, keys));
 }
 

@@ -35,8 +35,8 @@ class Attach {
       : client_(client), vm_(vm), options_(options) {}
 
   absl::StatusOr<bool> Run() {
-    ASSIGN_OR_RETURN(key_, SelectSigningKey(client_, {vm_.attachment.host}));
     RETURN_IF_ERROR(InspectHost());
+    ASSIGN_OR_RETURN(key_, SelectSigningKey(client_, {vm_.attachment.host}));
     absl::Status status = ClaimRecord();
     if (absl::IsNotFound(status)) {
       RETURN_IF_ERROR(IndexVmRecords(client_.GetStore()));
@@ -58,7 +58,8 @@ class Attach {
     const Duration request_timeout = std::min(options_.host_timeout, admin::Request().timeout);
     HostAttachments host;
     RETURN_IF_ERROR(os::RetryWhileUnavailable(options_.host_timeout, kHostRetryInterval, [&] {
-      ASSIGN_OR_RETURN(host, FetchHostAttachments(client_, vm_.attachment.host, request_timeout));
+      ASSIGN_OR_RETURN(
+          host, FetchHostAttachments(client_, vm_.attachment.host, request_timeout, &connection_));
       return absl::OkStatus();
     }));
     endpoint_ = host.endpoint;
@@ -81,6 +82,11 @@ class Attach {
       if (is_same_vm && CheckSignature(keys, vm.config.attachment).ok()) present_ = vm;
     }
     return absl::OkStatus();
+  }
+
+  absl::Status Install(const config::VmConfig& vm) {
+    return InstallAttachment(client_, vm, options_.host_timeout, /*replaced=*/nullptr,
+                             &connection_);
   }
 
   tunnel::AttachmentToken IssueToken(uint32_t superseded_move_counter) const {
@@ -117,7 +123,7 @@ class Attach {
   // Frees the address after a failure, unless the host may have the attachment or another command
   // has changed the record.
   absl::Status InstallFirstAttachment() {
-    absl::Status status = InstallAttachment(client_, {token_, vm_.device}, options_.host_timeout);
+    absl::Status status = Install({token_, vm_.device});
     if (absl::IsAborted(status))
       RemoveFromHost(client_, token_, DeviceAction::kDelete).IgnoreError();
     if (status.ok() || !CheckHostLacksVm(client_, token_).ok()) return status;
@@ -149,12 +155,12 @@ class Attach {
         !present_->HasState(AttachmentState::kNeedsRefresh);
     if (is_repetition) {
       // With the same attachment, the host only creates a device that has been deleted.
-      return InstallAttachment(client_, present_->config, options_.host_timeout);
+      return Install(present_->config);
     }
     const bool is_transferring =
         present_ && present_->HasState(AttachmentState::kAccepted) &&
         StartFlowTransfer(client_, present_->config.attachment, token).ok();
-    RETURN_IF_ERROR(InstallAttachment(client_, {token, vm_.device}, options_.host_timeout));
+    RETURN_IF_ERROR(Install({token, vm_.device}));
     if (is_transferring) {
       FinishFlowTransfer(client_, recorder_, present_->config.attachment, token).IgnoreError();
     }
@@ -178,6 +184,7 @@ class Attach {
   const AttachOptions& options_;
   const VmRecord added_ = MakeVmRecord(vm_.attachment);
   VmRecorder recorder_{client_};
+  admin::SharedConnection connection_;
   wire::Key key_{};
   Endpoint endpoint_;
   std::optional<AttachedVm> present_;  // The VM's attachment that the host has already.

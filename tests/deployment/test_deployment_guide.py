@@ -119,7 +119,7 @@ def test_installed_package_runs_local_cluster(cleanup):
         apt-get install --yes --no-install-recommends /root/shardnat_*.deb \\
           bird2 etcd-server ethtool iputils-ping
         test -s /usr/share/man/man1/shardnat.1
-        test -z "$(systemd-analyze verify --man=no shardnat-{{shard,router,host}}.service 2>&1)"
+        test -z "$(systemd-analyze verify --man=no shardnat-{{shard,router,host,api}}.service 2>&1)"
         shardnat cluster up
         shardnat cluster exec vm-1-0 -- ping -c1 {SERVER_ADDRESS}
         shardnat cluster down

@@ -48,10 +48,15 @@ json ToJson(const slice::SessionInfo& session) {
 absl::StatusOr<json> ListSessions(server::ShardServer& node, const json& body) {
   ASSIGN_OR_RETURN(const slice::SessionFilter filter, ParseFilter(body));
   std::optional<nat::SessionId> cursor = body.value("cursor", nat::SessionId{0});
+  const size_t min_count = std::min(body.value("min_count", SIZE_MAX), kMinSessionsPerReply);
   json sessions = json::array();
-  while (cursor && sessions.size() < kMinSessionsPerReply) {
+  while (cursor && sessions.size() < min_count) {
     ASSIGN_OR_RETURN(const auto page, ReadSessions(node, body.at("slice"), filter, *cursor));
-    for (const slice::SessionInfo& session : page.sessions) sessions.push_back(ToJson(session));
+    for (const slice::SessionInfo& session : page.sessions) {
+      sessions.push_back(ToJson(session));
+      // A request with that cursor lists the session again.
+      if (body.value("with_cursors", false)) sessions.back()["cursor"] = *cursor;
+    }
     cursor = page.next_cursor;
   }
   return json{{"sessions", std::move(sessions)}, {"next_cursor", cursor ? json(*cursor) : json()}};

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "admin/token.h"
 #include "cli/commands/commands.h"
 #include "cli/table.h"
 #include "cluster/key_rotation.h"
@@ -104,6 +105,16 @@ absl::Status RunAddShard(const Context& context, bool is_spare) {
   return WaitForShardAction(*client, operations::ShardAction::kAdd, shard, kAddShardTimeout);
 }
 
+absl::Status RunClusterApi(const Context& context) {
+  ASSIGN_OR_RETURN(const Manifest manifest, cluster::LoadManifest(context.state_directory));
+  ASSIGN_OR_RETURN(const Machine machine, manifest.FindMachine("api-0"));
+  ASSIGN_OR_RETURN(const std::string token, admin::ReadTokenFile(manifest.GetApiTokenPath()));
+  const std::string url = machine.GetUrl(cluster::kApiPort);
+  context.PrintResult({{"url", url}, {"token", token}},
+                      fmt::format("URL:   {}\nToken: {}", url, token));
+  return absl::OkStatus();
+}
+
 absl::Status RunRotateKey(const Context& context) {
   ASSIGN_OR_RETURN(const Manifest manifest, cluster::LoadManifest(context.state_directory));
   RETURN_IF_ERROR(cluster::RotateClusterKey(manifest));
@@ -174,6 +185,8 @@ void AddClusterCommands(CLI::App& root) {
   AddUpCommand(group);
   AddCommand(group, "down", "Stop all processes and remove the namespaces", RunDown);
   AddCommand(group, "list", "List the nodes, with their processes and logs", RunClusterList);
+  AddCommand(group, "api", "Print the API's URL in the namespace operator, and a token",
+             RunClusterApi);
   AddExecCommand(group);
   const auto is_spare = std::make_shared<bool>(false);
   AddCommand(group, "add-shard", "Start a new shard, add it to the placement map and print its id",

@@ -20,6 +20,7 @@ void AddSessionListCommand(CLI::App& root);
 void AddWhoisCommand(CLI::App& root);
 void AddTraceCommand(CLI::App& root);
 void AddVmCommands(CLI::App& root);
+void AddApiCommands(CLI::App& root);
 void AddKeyCommands(CLI::App& root);
 void AddFaultCommands(CLI::App& group);
 

@@ -18,6 +18,7 @@ void AddAllCommands(CLI::App& root) {
   AddWhoisCommand(root);
   AddTraceCommand(root);
   AddVmCommands(root);
+  AddApiCommands(root);
   AddKeyCommands(root);
   load::AddLoadCommand(root);
 }

@@ -4,6 +4,8 @@
 
 #include "admin/handlers/handlers.h"
 #include "admin/http_listener.h"
+#include "admin/token.h"
+#include "api/host_registration.h"
 #include "base/status.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/unit_sandbox.h"
@@ -31,6 +33,10 @@ template <auto LoadConfig>
 auto LoadValidConfig(const config::Source& source) -> decltype(LoadConfig(source)) {
   ASSIGN_OR_RETURN(auto config, LoadConfig(source));
   RETURN_IF_ERROR(admin::ValidateServerOptions(GetAdminOptions(config.node)));
+  if constexpr (std::is_same_v<decltype(config), config::HostConfig>) {
+    if (!config.api.endpoints.empty())
+      RETURN_IF_ERROR(admin::ReadTokenFile(config.api.token_file).status());
+  }
   return config;
 }
 
@@ -131,6 +137,9 @@ absl::Status RunNode(const config::Source& source) {
   admin::Server admin_server;
   admin::AddHandlers(admin_server, *node);
   RETURN_IF_ERROR(admin_server.Start(GetAdminOptions(node->GetConfig().node)));
+  if constexpr (std::is_same_v<NodeServer, server::HostServer>) {
+    RETURN_IF_ERROR(api::StartHostRegistration(node->GetConfig()));
+  }
   return node->Run();
 }
 

@@ -9,58 +9,35 @@
 #include "cli/commands/id_parser.h"
 #include "cli/format.h"
 #include "cli/table.h"
-#include "nat/settings.h"
-#include "operations/tenants.h"
+#include "operations/tenant_settings.h"
 #include "operations/vm_actions.h"
-#include "slice/counter_names.h"
 
 namespace shardnat::cli {
 namespace {
 
 using nlohmann::json;
+using operations::kMaxTenantLimit;
+using operations::kMinTenantTimeout;
+using operations::kTenantLimits;
+using operations::kTenantTimeouts;
 using operations::OperatorClient;
+using operations::SettingDefinition;
 using operations::TenantUsage;
 using store::TenantSettings;
-
-constexpr uint64_t kMaxLimit = UINT32_MAX;
-constexpr Duration kMinTimeout = 1s;
-
-template <typename Value>
-struct SettingDefinition {
-  const char* name;
-  std::optional<Value> TenantSettings::*field;
-  const char* description;
-};
-
-constexpr std::array<SettingDefinition<uint64_t>, 2> kLimits = {{
-    {"session_cap", &TenantSettings::session_cap, "Sessions in the whole cluster"},
-    {"new_flow_rate", &TenantSettings::new_flow_rate, "New flows per second in the whole cluster"},
-}};
-
-constexpr std::array<SettingDefinition<Duration>, 6> kTimeouts = {{
-    {"tcp_established_timeout", &TenantSettings::tcp_established_timeout,
-     "Idle timeout of established TCP"},
-    {"tcp_half_closed_timeout", &TenantSettings::tcp_half_closed_timeout,
-     "Idle timeout of TCP with a FIN in one direction; by default that of established TCP"},
-    {"tcp_opening_timeout", &TenantSettings::tcp_opening_timeout, "Idle timeout of TCP handshakes"},
-    {"tcp_closed_timeout", &TenantSettings::tcp_closed_timeout, "Idle timeout of closed TCP"},
-    {"udp_timeout", &TenantSettings::udp_timeout, "Idle timeout of UDP"},
-    {"icmp_timeout", &TenantSettings::icmp_timeout, "Idle timeout of ICMP echo"},
-}};
 
 absl::StatusOr<std::optional<uint64_t>> ParseLimit(std::string_view text) {
   if (text == "unlimited") return std::nullopt;
   const std::optional<uint64_t> limit = ParseNumber<uint64_t>(text);
-  if (limit && *limit <= kMaxLimit) return limit;
+  if (limit && *limit <= kMaxTenantLimit) return limit;
   return MakeInvalidArgument(R"("{}" is neither "unlimited" nor a number from 0 to {})", text,
-                             kMaxLimit);
+                             kMaxTenantLimit);
 }
 
 absl::StatusOr<std::optional<Duration>> ParseTimeout(std::string_view text) {
   if (text == "default") return std::nullopt;
   ASSIGN_OR_RETURN(const Duration timeout, ParseDuration(text));
-  if (timeout >= kMinTimeout && timeout <= nat::kMaxTimeout) return timeout;
-  return MakeInvalidArgument("\"{}\" is not from {} to {}", text, FormatDuration(kMinTimeout),
+  if (timeout >= kMinTenantTimeout && timeout <= nat::kMaxTimeout) return timeout;
+  return MakeInvalidArgument("\"{}\" is not from {} to {}", text, FormatDuration(kMinTenantTimeout),
                              FormatDuration(nat::kMaxTimeout));
 }
 
@@ -68,33 +45,12 @@ std::string FormatLimit(std::optional<uint64_t> limit) {
   return limit ? std::to_string(*limit) : "unlimited";
 }
 
-json ToJson(TenantId tenant, const TenantSettings& settings) {
-  json result = {{"id", tenant}};
-  for (const auto& [name, field, description] : kLimits) {
-    result[name] = settings.*field ? json(*(settings.*field)) : json();
-  }
-  for (const auto& [name, field, description] : kTimeouts) {
-    result[fmt::format("{}_s", name)] =
-        settings.*field ? json(ToSeconds(*(settings.*field))) : json();
-  }
-  return result;
-}
-
-json ToJson(TenantId tenant, TenantUsage usage) {
-  Counters<slice::Refusal>().AddTo(usage.refused);  // Every reason appears, even with no traffic.
-  json result = ToJson(tenant, usage.settings);
-  result.update({{"session_count", usage.session_count},
-                 {"quarantined_port_count", usage.quarantined_port_count},
-                 {"refused", usage.refused}});
-  return result;
-}
-
 std::string FormatSettings(const TenantSettings& settings) {
   Table table({"SETTING", "VALUE"});
-  for (const auto& [name, field, description] : kLimits) {
+  for (const auto& [name, field, description] : kTenantLimits) {
     table.AddRow({name, FormatLimit(settings.*field)});
   }
-  for (const auto& [name, field, description] : kTimeouts) {
+  for (const auto& [name, field, description] : kTenantTimeouts) {
     table.AddRow({name, settings.*field ? FormatDuration(*(settings.*field)) : "default"});
   }
   return table.Format();
@@ -188,7 +144,8 @@ absl::Status RunSet(const Context& context, const SetOptions& options) {
     fmt::print(stderr, "warning: the change is stored, but not yet confirmed by {}\n",
                fmt::join(pending_shards, ", "));
   }
-  context.PrintResult(ToJson(options.tenant, new_settings), FormatSettings(new_settings));
+  context.PrintResult(operations::ToJson(options.tenant, new_settings),
+                      FormatSettings(new_settings));
   return absl::OkStatus();
 }
 
@@ -232,10 +189,10 @@ void AddTenantCommands(CLI::App& root) {
       throw CLI::ValidationError("give at least one setting, such as --session-cap");
     }
   });
-  for (const auto& definition : kLimits) {
+  for (const auto& definition : kTenantLimits) {
     AddSettingOption(set, *options, definition, ParseLimit)->type_name("N|unlimited");
   }
-  for (const auto& definition : kTimeouts) {
+  for (const auto& definition : kTenantTimeouts) {
     AddSettingOption(set, *options, definition, ParseTimeout)->type_name("DURATION|default");
   }
 }

@@ -19,9 +19,9 @@ TENANT_SETTINGS: dict[int, Json] = {
 
 
 def list_running_nodes(cluster: Cluster) -> list[str]:
-    """Omits etcd."""
+    """Omits etcd and the API."""
     return [node["name"] for node in cluster.run_json("cluster", "list")["nodes"]
-            if node["state"] == "running" and not node["name"].startswith("etcd")]
+            if node["state"] == "running" and not node["name"].startswith(("etcd", "api"))]
 
 
 def stop_nodes_together(cluster: Cluster, names: Sequence[str],

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "operations/operator_client.h"
+#include "operations/tenants.h"
+
+namespace shardnat::api {
+
+// The API's access to the cluster. It follows etcd with one watch and serves reads from that, so
+// that no reader adds load to etcd, on which takeovers depend. Thread-safe.
+class Backend {
+ public:
+  // A revocation reaches every instance within this time, or the instance serves nothing.
+  static constexpr Duration kMaxStateAge = 10s;
+
+  explicit Backend(std::unique_ptr<operations::OperatorClient> client);
+  ~Backend();
+
+  operations::OperatorClient& GetClient() { return *client_; }
+
+  // Does not block. Fails with kUnavailable before the first listing, and after kMaxStateAge
+  // without etcd.
+  absl::StatusOr<store::ClusterStatePointer> GetState() const;
+  // Waits briefly until the watch shows a write, so that the caller's next read does too.
+  store::ClusterStatePointer WaitForState(
+      const std::function<bool(const store::ClusterState&)>& shows_write) const;
+
+  // The shards' counts for all tenants. Callers share a query for a second.
+  std::shared_ptr<const operations::TenantList> GetTenantUsage();
+
+ private:
+  void HandleState(store::ClusterStatePointer state);
+  void ProbeStore(const std::stop_token& stop_token);
+
+  mutable std::mutex mutex_;
+  mutable std::condition_variable_any state_changed_;
+  store::ClusterStatePointer state_;  // Guarded by mutex_.
+  Time contact_time_;                 // At which etcd last answered. Guarded by mutex_.
+  std::mutex usage_mutex_;
+  std::shared_ptr<const operations::TenantList> usage_;  // Guarded by usage_mutex_.
+  Time usage_time_;                                      // Guarded by usage_mutex_.
+  const std::unique_ptr<operations::OperatorClient> client_;
+  std::jthread prober_;
+};
+
+// Calls `visit` with the record of each attached VM.
+void VisitAttachedVms(const store::ClusterState& state,
+                      const std::function<void(const store::VmRecord&)>& visit);
+
+// Fails with kUnavailable while etcd lacks records that `state` has, such as a reservation.
+absl::Status CheckStoreIsComplete(const store::ClusterState& state);
+
+}  // namespace shardnat::api
