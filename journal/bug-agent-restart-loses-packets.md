@@ -81,3 +81,16 @@ Leaving packets in the devices needs no limit, but that wait would be no part of
 
 A model tester of the larger hold once saw 68,662 lookups and 35,393 drops with a backlog of only 80,000 segments, on a busy machine. Probably the map took over 150 ms.
 Backlogs of 20,000, 40,000 and 96,000 lost nothing. `HostBacklogTest.BacklogOfOver64FullDevicesWaitsForTheFirstMap` is expected to fail.
+
+## The saved map replaces the hold
+
+The hold had two limits, 150 ms and 262,144 segments, and past either one the resets returned. Its two reasons against saving the map no longer hold:
+no upgrade from 0.5.0 keeps connections, and `vm attach` now waits until the host has a map.
+
+The agent writes each map beside its flow table, in the tmpfs. A file in `state_directory` would have let a stalled disk block the maintenance thread.
+It would also have outlived a reboot, and made a rebuilt cluster believe that the host may have live flows. The saved map serves only until the first fetch,
+since a replaced store can reuse its version.
+
+**What stays.** An agent without `$RUNTIME_DIRECTORY`, and one that starts with `[[vms]]` after a boot, send through lookups for the first round trips.
+
+**Tests.** `HostAgentTest.RestartedAgentSendsItsWholeBacklogToSlicesWithoutAnyAnswer`, `test_restarted_agent_has_its_map_before_any_answer`.

@@ -160,8 +160,13 @@ void Cluster::StartHost(Node node, Worker& worker) {
   host::VmPacketSink& sink = *this;
   host::FlowMemory& flow_memory = GetOrCreateMachine(node).flow_memory;
   if (flow_memory.bytes == nullptr) flow_memory = host::AllocateFlowMemory();
+  placement::MapPointer& saved_map = GetOrCreateMachine(node).saved_map;
   worker.Start(std::make_unique<host::HostAgent>(
-      config, host::HostEnvironment{.listen = GetBaseEndpoint(node), .flow_memory = flow_memory},
+      config,
+      host::HostEnvironment{.listen = GetBaseEndpoint(node),
+                            .saved_map = saved_map,
+                            .report_map = [&saved_map](const auto& map) { saved_map = map; },
+                            .flow_memory = flow_memory},
       world_.random().Fork(), worker, worker, sink));
   for (const auto& [vm, attachment] : attachments_) {
     if (attachment.host == config.id) SubmitAttachment(attachment);

@@ -107,7 +107,8 @@ class Cluster final : public Gateway, private host::VmPacketSink, private Packet
     // A killed process runs no destructor, so its tables stay as they are.
     std::vector<std::unique_ptr<NodeCore>> killed_cores;
     CounterMap counters_before_crashes;
-    host::FlowMemory flow_memory;  // It outlives a host agent.
+    host::FlowMemory flow_memory;  // These two outlive a host agent.
+    placement::MapPointer saved_map;
   };
 
   Machine& GetOrCreateMachine(Node node);

@@ -57,6 +57,8 @@ absl::Status SimulatedHost::StartAgent() {
   agent_ = std::make_unique<host::HostAgent>(
       config,
       host::HostEnvironment{.listen = socket_.GetLocalEndpoint(),
+                            .saved_map = saved_map_,
+                            .report_map = [this](const auto& map) { saved_map_ = map; },
                             .announces_attachments = false,
                             .flow_memory = flow_memory_},
       Random::CreateFromEntropy(), sender, context_.events, vm_sink);

@@ -87,6 +87,7 @@ class SimulatedHost final : public NodeCore, private DatagramSender, private hos
   const io::EventLoop::CoreId core_id_;
   std::vector<tunnel::AttachmentToken> attachments_;
   const host::FlowMemory flow_memory_ = host::AllocateFlowMemory();  // It outlives an agent.
+  placement::MapPointer saved_map_;
   std::unique_ptr<host::HostAgent> agent_;
   bool is_paused_ = true;
   bool has_resumed_ = false;  // Since the last Poll().

@@ -24,10 +24,6 @@ constexpr size_t kMaxHelloCountPerInterval = 256;
 constexpr Duration kPeriodicHelloInterval = 1s;
 // Each VM sends one in this many intervals, and so learns of its tenant's new timeouts.
 constexpr size_t kHelloIntervalCountPerVm = 4;
-// Allows for one lost hello, and is below TCP's minimum retransmission timeout.
-constexpr Duration kFirstMapTimeout = 150ms;
-// The full device queues of 64 VMs, in up to 400 MB.
-constexpr size_t kMaxHeldSegmentCount = 262'144;
 
 // All fragments of a datagram have one hash.
 uint64_t HashFlow(uint64_t seed, VmId vm, const PacketView& packet) {
@@ -81,6 +77,7 @@ HostAgent::HostAgent(const HostConfig& config, const HostEnvironment& environmen
                      DatagramSender& sender, EventSink& events, VmPacketSink& vm_sink)
     : send_clock_offset_(environment.send_clock_offset),
       report_send_clock_offset_(environment.report_send_clock_offset),
+      report_map_(environment.report_map),
       announces_attachments_(environment.announces_attachments),
       max_packet_age_(config.link.max_packet_age),
       tunnel_mtu_(config.link.underlay_mtu - tunnel::kMaxOverhead),
@@ -91,7 +88,7 @@ HostAgent::HostAgent(const HostConfig& config, const HostEnvironment& environmen
       attachments_(config, environment.listen, events),
       paths_(config, random_.Fork(), sender,
              [this](Bytes copy) { return IsCopyObsolete(flows_, copy); }),
-      maps_(config.map_delay),
+      maps_(config.map_delay, environment.saved_map),
       slices_(maps_),
       flows_(environment.flow_memory.bytes ? environment.flow_memory : AllocateFlowMemory(),
              config.vm_limits.flow_count, MixBits(flow_hash_seed_)),
@@ -236,42 +233,10 @@ void HostAgent::SendToSlice(Time now, const AttachedVm& vm, const PacketView& pa
   AttachedHeader header = MakeHeader(now, keys);
   header.hop.slice = slices_.SelectSlice(vm.token.tenant, packet, verdict.redirect);
   header.SetMarks({verdict.marks.connection_number, verdict.marks.is_previous_closed});
-  const bool is_tcp = packet.kind == packet::PacketKind::kTcp;
   split([&](Bytes part) {
-    if (is_tcp && TryHoldSegment(now, vm.token.vm, flow_hash, verdict.marks, part)) return;
     paths_.SendDatagram(now, flow_hash, Type::kOutbound, header, keys.tunnel_key, part);
     counters_.Add(HostCounter::kPacketsToRouters);
   });
-}
-
-bool HostAgent::TryHoldSegment(Time now, VmId vm, uint64_t flow_hash,
-                               const tunnel::PacketMarks& marks, Bytes segment) {
-  if (held_segments_.empty() && !IsAwaitingFirstMap(now)) return false;
-  held_segments_.push_back({now, vm, flow_hash, marks, {segment.begin(), segment.end()}});
-  if (held_segments_.size() >= kMaxHeldSegmentCount) hold_deadline_ = now;
-  return true;
-}
-
-Time HostAgent::ReleaseHeldSegments(Time now) {
-  if (held_segments_.empty()) return kNever;
-  if (IsAwaitingFirstMap(now)) return hold_deadline_;
-  for (const auto& [read_time, id, flow_hash, marks, bytes] : std::exchange(held_segments_, {})) {
-    const AttachedVm* vm = attachments_.FindVm(id);
-    if (vm == nullptr || !vm->keys) {
-      drops_.Add(Drop::kNotAttached);
-    } else if (now - read_time > max_packet_age_) {
-      drops_.Add(Drop::kStaleDevicePacket);
-    } else {
-      AttachedHeader header = MakeHeader(now, *vm->keys);
-      header.hop.slice =
-          slices_.SelectSlice(vm->token.tenant, packet::ParsePacket(bytes), tunnel::kAnySlice);
-      header.SetMarks(marks);
-      header.hop.age_us = (now - read_time) / 1us;
-      paths_.SendDatagram(now, flow_hash, Type::kOutbound, header, vm->keys->tunnel_key, bytes);
-      counters_.Add(HostCounter::kPacketsToRouters);
-    }
-  }
-  return kNever;
 }
 
 void HostAgent::RejectPacket(VmId vm, const PacketView& packet) {
@@ -322,8 +287,6 @@ void HostAgent::AnswerPathProbe(Time now, Endpoint sender, const AttachedVm& vm,
   const tunnel::AttachmentKeys& keys = *vm.FindKeys(probe.attachment);
   AttachedHeader header = MakeHeader(now, keys);
   header.hop.slice = probe.hop.slice;  // Selects the worker that has sent the probe.
-  if (probe.hop.round != 0) sender.port = static_cast<uint16_t>(probe.hop.round);
-  header.hop.round = sender.port;
   header.stamp.message_type = MessageType::kPathEcho;
   echoes_.AddDatagram(sender, SocketIndex::kPrimary, [&](tunnel::Buffer& buffer) {
     tunnel::AppendAttachedDatagram(Type::kHostMessage, header, keys.tunnel_key,
@@ -351,7 +314,6 @@ void HostAgent::SendHellos(Time now) {
     const AttachedVm* vm = attachments_.FindNextVmWithKeys(last_periodic_vm_);
     if (vm == nullptr) return paths_.ClearProbeKeys();
     last_periodic_vm_ = vm->token.vm;
-    hold_deadline_ = std::min(hold_deadline_, now + kFirstMapTimeout);
     SendMessage(now, vm, MessageType::kHello);
     if (!paths_.HasProbeKey() && vm->keys) paths_.SetProbeKey(*vm->keys);
   }
@@ -370,11 +332,7 @@ void HostAgent::ReceiveDatagram(Time now, Time arrival_time, Endpoint source, By
   if (header && header->hop.type == Type::kEcho) {
     const auto echo = tunnel::ReadHeader<tunnel::Probe>(datagram);
     if (!echo || !paths_.HandleEcho(now, arrival_time, *echo))
-      return drops_.Add(Drop::kAuthenticationFailed);
-    // The first hello may have gone to a dead router.
-    if (IsAwaitingFirstMap(now)) {
-      SendMessage(now, attachments_.FindNextVmWithKeys(last_periodic_vm_), MessageType::kHello);
-    }
+      drops_.Add(Drop::kAuthenticationFailed);
     return;
   }
   if (!header || (header->hop.type != Type::kDelivery && header->hop.type != Type::kShardMessage)) {
@@ -491,7 +449,7 @@ void HostAgent::HandleMessage(Time now, const AttachedVm& vm, const AttachedHead
       announcer_.HandleAck(vm.token.vm, LoadUnaligned<SliceId>(message.data()));
     }
   } else if (type == MessageType::kMapChunk) {
-    maps_.HandleChunk(message);
+    if (maps_.HandleChunk(message)) report_map_(maps_.map());
   } else if (type == MessageType::kRedirect && message.size() == sizeof(tunnel::Redirect)) {
     HandleRedirect(vm, LoadUnaligned<tunnel::Redirect>(message.data()));
   } else if (type == MessageType::kCloseAcks && message.size() % sizeof(tunnel::CloseNotice) == 0) {
@@ -517,13 +475,12 @@ Time HostAgent::Poll(Time now, InputState input_state) {
     SendMessage(now, attachments_.FindVm(vm), MessageType::kAnnouncement, {}, slice);
   });
   echoes_.Flush(sender_);
-  const Time release_time = ReleaseHeldSegments(now);
   const Time scan_time = scanner_.Poll(now);
   const Time probe_time = paths_.Poll(now);
   if (!paths_.HasHealthyRouter()) outages_.RecordOutage(now);
   if (stall_detector_.RecordPoll(now, input_state)) return now;
-  return std::min({probe_time, scan_time, release_time, announcement_time, next_hello_time_,
-                   maps_.GetDeadline(), now + max_packet_age_ / 4});
+  return std::min({probe_time, scan_time, announcement_time, next_hello_time_, maps_.GetDeadline(),
+                   now + max_packet_age_ / 4});
 }
 
 HostStatus HostAgent::GetStatus() const {

@@ -25,6 +25,11 @@ struct HostEnvironment {
   Duration send_clock_offset{};
   // Called with each greater `send_clock_offset` that the agent has learned from a shard.
   std::function<void(Duration)> report_send_clock_offset = [](Duration) {};
+  // The last map of the previous agent, or null. Without one, the VMs' queued packets take lookups,
+  // and later ones overtake them. A server with SYN cookies then resets a new connection.
+  placement::MapPointer saved_map;
+  // Called with each map that the agent has fetched.
+  std::function<void(const placement::MapPointer&)> report_map = [](const auto&) {};
   // False for a load generator, whose VMs have no sessions from an earlier attachment.
   bool announces_attachments = true;
   FlowMemory flow_memory;  // Without any, the agent allocates its own.
@@ -72,14 +77,6 @@ class HostAgent final : public NodeCore, private FlowScanner::Delegate {
   const MapFollower& maps() const { return maps_; }
 
  private:
-  struct HeldSegment {
-    Time read_time;
-    VmId vm{};
-    uint64_t flow_hash = 0;
-    tunnel::PacketMarks marks;
-    std::vector<uint8_t> bytes;
-  };
-
   bool HasAttachment(AttachmentKey attachment) const override;
   SliceId SelectNoticeSlice(const FlowEntry& entry) override;
   void SendNotices(Time now, VmId vm, SliceId slice,
@@ -93,13 +90,6 @@ class HostAgent final : public NodeCore, private FlowScanner::Delegate {
   template <typename Splitter>
   void SendPacket(Time now, AttachedVm& vm, const packet::PacketView& packet, size_t segment_count,
                   Splitter split);
-  // Without a map a segment takes a lookup, and later ones overtake it once the map has arrived.
-  // A server with SYN cookies then resets the connection, so segments wait for the first map.
-  bool TryHoldSegment(Time now, VmId vm, uint64_t flow_hash, const tunnel::PacketMarks& marks,
-                      Bytes segment);
-  bool IsAwaitingFirstMap(Time now) const { return maps_.map() == nullptr && now < hold_deadline_; }
-  // Returns the time of the next call.
-  Time ReleaseHeldSegments(Time now);
   // The part of SendPacket() after its checks and limits.
   template <typename Splitter>
   void SendToSlice(Time now, const AttachedVm& vm, const packet::PacketView& packet,
@@ -125,6 +115,7 @@ class HostAgent final : public NodeCore, private FlowScanner::Delegate {
 
   Duration send_clock_offset_;
   const std::function<void(Duration)> report_send_clock_offset_;
+  const std::function<void(const placement::MapPointer&)> report_map_;
   const bool announces_attachments_;
   const Duration max_packet_age_;
   const size_t tunnel_mtu_;
@@ -146,8 +137,6 @@ class HostAgent final : public NodeCore, private FlowScanner::Delegate {
   tunnel::StallDetector stall_detector_;
   std::vector<uint8_t> segment_;
   tunnel::DatagramBatch echoes_;
-  std::vector<HeldSegment> held_segments_;
-  Time hold_deadline_ = kNever;  // Set by the first hello.
 
   Time next_hello_time_ = Time::min();
   Time next_periodic_hello_time_ = Time::min();

@@ -799,54 +799,24 @@ TEST_F(HostReplayTest, ReplaysOnlyTheLatestRequestOfAReusedTuple) {
 }
 
 // Later segments would overtake one that a lookup has to relay.
-TEST_F(HostAgentTest, SegmentsWaitForTheFirstMap) {
+TEST_F(HostAgentTest, RestartedAgentSendsItsWholeBacklogToSlicesWithoutAnyAnswer) {
+  constexpr int kSegmentCount = 263'000;
+  environment_.report_map = [&](const auto& map) { environment_.saved_map = map; };
+  StartAgent();
+  map_server_ = {};
   CreateAgent();
   ASSERT_TRUE(agent_->AttachVm(IssueToken(flow_)).ok());
-  for (uint32_t sequence = 0; sequence < 20; ++sequence) {
-    SendFromVm(flow_.BuildOutboundPacket({.sequence = sequence}));
-    RunFor(1ms);
-  }
-  uint32_t sequence = 0;
-  for (const Buffer& datagram : TakePackets()) {
-    EXPECT_NE(LoadUnaligned<tunnel::HopHeader>(datagram.data()).slice, tunnel::kAnySlice);
-    EXPECT_EQ(packet::ParsePacket(Bytes(datagram).subspan(sizeof(AttachedHeader))).GetTcpSequence(),
-              sequence++);
-  }
-  EXPECT_EQ(sequence, 20);
+  SendFromVm(flow_.BuildOutboundPacket(), kSegmentCount);
+  const auto has_slice = [](const Buffer& datagram) {
+    return LoadUnaligned<tunnel::HopHeader>(datagram.data()).slice != tunnel::kAnySlice;
+  };
+  EXPECT_EQ(std::ranges::count_if(TakePackets(), has_slice), kSegmentCount);
 }
 
-class HostBacklogTest : public HostAgentTest {
- protected:
-  // How many of the `segment_count` segments at the agent's start leave with a slice.
-  auto CountPlacedSegments(int segment_count) {
-    CreateAgent();
-    EXPECT_TRUE(agent_->AttachVm(IssueToken(flow_)).ok());
-    SendFromVm(flow_.BuildOutboundPacket(), segment_count);
-    RunFor(20ms);
-    return std::ranges::count_if(TakePackets(), [](const Buffer& datagram) {
-      return LoadUnaligned<tunnel::HopHeader>(datagram.data()).slice != tunnel::kAnySlice;
-    });
-  }
-};
-
-TEST_F(HostBacklogTest, BacklogOfSeveralDevicesWaitsForTheFirstMap) {
-  EXPECT_EQ(CountPlacedSegments(20'000), 20'000);
-}
-
-// Known issue: the hold ends at its limit.
-TEST_F(HostBacklogTest, BacklogOfOver64FullDevicesWaitsForTheFirstMap) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(CountPlacedSegments(263'000), 263'000), "CountPlacedSegments");
-}
-
-TEST_F(HostAgentTest, SegmentLeavesWithItsAgeIfNoMapArrives) {
-  map_server_ = {};
+TEST_F(HostAgentTest, SavedMapYieldsToAnotherOfTheSameVersion) {
+  environment_.saved_map = *placement::CreateFirstMap(placement::MakeSlices(5), {});
   StartAgent();
-  SendFromVm(flow_.BuildOutboundPacket());
-  RunFor(131ms);
-  SendFromVm(flow_.BuildOutboundPacket());
-  const std::vector<Buffer> datagrams = TakePackets();
-  ASSERT_EQ(datagrams.size(), 2);
-  EXPECT_EQ(LoadUnaligned<tunnel::HopHeader>(datagrams[0].data()).age_us, 130'000);
+  EXPECT_EQ(agent_->maps().map()->slices().size(), 1);
 }
 
 TEST_F(HostAgentTest, SendsEvenIfNoRouterHasAnswered) {

@@ -10,10 +10,12 @@ namespace shardnat::host {
 // Keeps a host's placement map up to date.
 class MapFollower {
  public:
-  // See HostConfig::map_delay.
-  explicit MapFollower(Duration max_delay) : max_delay_(max_delay) {}
+  // See HostConfig::map_delay. `saved_map` serves only until the first fetch, because the store may
+  // have been replaced since.
+  explicit MapFollower(Duration max_delay, placement::MapPointer saved_map = nullptr)
+      : max_delay_(max_delay), replaced_map_(std::move(saved_map)) {}
 
-  // Null until the first map is complete.
+  // Null until the first map is complete, unless one was saved.
   const placement::MapPointer& map() const {
     return client_.map() != nullptr ? client_.map() : replaced_map_;
   }

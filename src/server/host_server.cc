@@ -44,6 +44,12 @@ absl::StatusOr<ConnectionMemory> OpenRuntimeFile(const std::string& node_name) {
   return OpenConnectionMemory(std::filesystem::path(directory) / (node_name + "-flows"));
 }
 
+// Beside the flow table, whose flows it serves. Empty if the agent has no such directory.
+std::filesystem::path GetSavedMapPath(const config::HostConfig& config) {
+  const char* directory = std::getenv("RUNTIME_DIRECTORY");
+  return directory == nullptr ? "" : std::filesystem::path(directory) / (config.node.name + "-map");
+}
+
 // Shards send to the endpoint in a VM's attachment, so it must be the same after each start.
 absl::Status CompleteListenEndpoint(config::HostConfig& config) {
   Endpoint& listen = config.node.listen;
@@ -77,6 +83,9 @@ absl::Status HostServer::StartAgent() {
   configured_vms_ = config.vms;
   send_clock_.emplace(config.send_clock_file, os::ReadClock(),
                       std::chrono::system_clock::now().time_since_epoch());
+  saved_map_.emplace(GetSavedMapPath(config));
+  const absl::StatusOr<placement::MapPointer> saved_map = saved_map_->Load();
+  ReportWarning(GetEventSink(), "map_not_saved", saved_map.status());
   RETURN_IF_ERROR(StartDescriptorStore());
   RunMaintenance();
 
@@ -97,6 +106,8 @@ absl::Status HostServer::StartAgent() {
           .listen = config.node.listen,
           .send_clock_offset = send_clock_->GetOffset(),
           .report_send_clock_offset = [this](Duration offset) { send_clock_->SetOffset(offset); },
+          .saved_map = saved_map.value_or(nullptr),
+          .report_map = [this](const placement::MapPointer& map) { saved_map_->SetMap(map); },
           .flow_memory = connection_memory_.flows},
       Random::CreateFromEntropy(), worker->GetSender(), GetEventSink(), vm_switch);
   ASSIGN_OR_RETURN(devices_, OpenDevices(changes_.ApplyTo(config.vms), /*required_vms=*/{}));
@@ -135,6 +146,7 @@ void HostServer::StoreDescriptors() {
 
 void HostServer::RunMaintenance() {
   ReportWarning(GetEventSink(), "send_clock_not_saved", send_clock_->SaveIfDue(os::ReadClock()));
+  ReportWarning(GetEventSink(), "map_not_saved", saved_map_->SaveIfChanged());
   // A device's packets have no arrival time, so the expiry bounds their age, also after a pause.
   if (descriptor_store_) descriptor_store_->SetExpiry(GetConfig().core.link.max_packet_age);
   if (!changes_file_.HasFailed()) return;

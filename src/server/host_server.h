@@ -13,6 +13,7 @@
 #include "server/connection_memory.h"
 #include "server/device_drop_counter.h"
 #include "server/node_server.h"
+#include "server/saved_map.h"
 #include "server/send_clock.h"
 #include "server/vm_devices.h"
 
@@ -68,6 +69,7 @@ class HostServer final : public CoreServer<host::HostAgent, config::HostConfig> 
   std::vector<os::FileDescriptor> inherited_descriptors_;  // Only during the start.
   std::optional<VmSwitch> switch_;
   std::optional<SendClock> send_clock_;
+  std::optional<SavedMap> saved_map_;
   ConnectionMemory connection_memory_;
   std::mutex mutex_;
   std::vector<config::VmConfig> configured_vms_;

@@ -122,3 +122,12 @@ def test_loss_of_a_router_loses_no_outbound_packet(cluster, traffic):
     wait_until(lambda: all(number >= sent_counts[flow] for flow in flows
                            for number in list(flow.outbound.missing)),
                "every message of the VMs has arrived")
+
+
+def test_restarted_agent_has_its_map_before_any_answer(start_cluster):
+    cluster = start_cluster(shards=2, hosts=1, tenants=1)
+    version = cluster.get_node_status("host-0")["map_version"]
+    cluster.stop_node("host-0")
+    cluster.partition_nodes(["host-0"], ["router-0", "router-1", "shard-0", "shard-1"])
+    cluster.run("cluster", "start", "host-0")
+    assert cluster.get_node_status("host-0")["map_version"] == version > 0

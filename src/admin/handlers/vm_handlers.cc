@@ -20,6 +20,10 @@ absl::StatusOr<json> ListVms(server::HostServer& node) {
       // They differ if the VM was attached between the two queries.
       const bool is_current = vm->second.attachment == static_cast<const wire::Attachment&>(token);
       state = is_current ? vm->second.state : host::AttachmentState::kPending;
+      // Until the host has a map, a VM's packets take lookups, and later ones overtake them.
+      if (state == host::AttachmentState::kAccepted && status.map_version == 0) {
+        state = host::AttachmentState::kPending;
+      }
     }
     vms.push_back({{"attachment", tunnel::FormatToken(token)},
                    {"state", GetName(state)},
