@@ -6,8 +6,9 @@
 
 **Fix.** A worker without a ready router sends a lookup directly to the slice's recorded owner. Nothing keeps a copy of it.
 
-**Open.** The tester saw fragments lost likewise on the BGP fabric, in one run. That case is unchanged.
-`test_owner_cut_from_the_border_looks_up_fragments_without_etcd` is expected to fail.
+**On the BGP fabric** 18 of 54 flows lost every fragment likewise. There a worker sends its lookups directly while its uplink is silent or has no BGP session.
+Always doing so was rejected, because the fabric's routes follow a failed owner's buddy without etcd, and the record does not.
+The test is `test_owner_cut_from_the_border_looks_up_fragments_without_etcd`.
 
 **Test.** `CutPathTest.HomeWithoutRoutersAndStoreStillLooksUpAFlow`.
 

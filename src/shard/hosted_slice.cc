@@ -85,10 +85,14 @@ void HostedSlice::SendRedirect(const tunnel::Redirect& redirect) {
 
 void HostedSlice::SendLookup(const slice::PacketHeader& header, Bytes packet) {
   std::optional<Endpoint> worker;
-  // Without the store, an owner that is cut from the routers cannot leave its slice. A router
+  // Without the store, an owner that is cut from the fabric cannot leave its slice. A router
   // forwards lookups also before it has reported its routes.
-  if (!context_.config.slice_addresses && !context_.announcer.HasReadyRouter() &&
-      context_.announcer.GetHealthyLinkCount() == 0) {
+  const bool is_cut_from_fabric =
+      context_.config.slice_addresses
+          ? context_.uplink_report.HasFlag(replication::UplinkReport::kSilentFlag |
+                                           replication::UplinkReport::kNoBgpSessionFlag)
+          : !context_.announcer.HasReadyRouter() && context_.announcer.GetHealthyLinkCount() == 0;
+  if (is_cut_from_fabric) {
     const store::ClusterState& state = *context_.cluster_state;
     const store::SliceRecord* record = state.slices.Find(header.slice);
     if (const store::ShardRegistration* owner =

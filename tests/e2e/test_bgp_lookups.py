@@ -5,7 +5,6 @@ import select
 import socket
 import time
 
-from harness.known_issues import check_promise, known_issue
 from harness.waiting import wait_until
 
 
@@ -27,7 +26,6 @@ def send_fragments(clients, timeout_s):
     return sources
 
 
-@known_issue("without etcd, an owner that is cut from the border still sends its lookups there")
 def test_owner_cut_from_the_border_looks_up_fragments_without_etcd(start_cluster):
     cluster = start_cluster(fabric="bgp", hosts=1, tenants=1, map_delay="0s")
     clients = {}
@@ -51,4 +49,4 @@ def test_owner_cut_from_the_border_looks_up_fragments_without_etcd(start_cluster
     lost_count = len(clients) - len(send_fragments(clients, timeout_s=5))
     cluster.resume_node("etcd-0")
     assert len(send_fragments(clients, timeout_s=30)) == len(clients)
-    check_promise(lost_count == 0, f"{lost_count} of {len(clients)} flows lost every datagram")
+    assert lost_count == 0, f"{lost_count} of {len(clients)} flows lost every datagram"
