@@ -14,6 +14,10 @@ class Kernel {
   virtual ~Kernel() = default;
   // Returns false to pass the datagram on to its socket.
   virtual bool TakeDatagram(Endpoint source, Endpoint destination, Network::Buffer& datagram) = 0;
+  // See server::Worker::LastReader.
+  virtual bool ReadLastInput(int /*worker_index*/, Time /*now*/, InputState /*input_state*/) {
+    return false;
+  }
 };
 
 // The bounded queue from a Kernel to the core that `worker` runs now.

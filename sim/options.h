@@ -25,7 +25,7 @@ struct Options {
   bool has_single_homed_hosts = false;  // Host N knows only router N modulo `router_count`.
 
   size_t kernel_queue_length = 16'384;  // From an XDP program to each worker.
-  uint32_t fast_path_session_capacity = 4096;
+  uint32_t fast_path_session_capacity = 1 << 20;
   uint32_t worker_packet_rate = 100'000;
 
   // Its `link` applies to every node. The simulator fills in the ids, addresses and keys.

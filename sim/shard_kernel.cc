@@ -12,7 +12,7 @@ fastpath::Config MakeTableConfig(const Options& options, Node shard, Incarnation
           .incarnation = incarnation,
           .worker_count = static_cast<uint32_t>(options.shard_worker_count),
           .session_capacity = options.fast_path_session_capacity,
-          .vm_capacity = 256,
+          .vm_capacity = 1 << 16,
           .slice_capacity = 1024,
           .tunnel_mtu = options.shard.slice.nat.tunnel_mtu,
           .max_packet_age = options.shard.link.max_packet_age,
@@ -24,11 +24,14 @@ fastpath::Config MakeTableConfig(const Options& options, Node shard, Incarnation
 ShardKernel::ShardKernel(const Options& options, Incarnation incarnation, Random random,
                          std::span<const std::unique_ptr<Worker>> workers, Network& network,
                          PacketSink& internet)
-    : first_worker_(*workers.front()),
+    : workers_(workers),
+      queue_length_(options.kernel_queue_length),
+      first_worker_(*workers.front()),
       network_(network),
       uplink_(first_worker_.node(), network, internet),
       tables_(fastpath::TableSet::Allocate(
-          MakeTableConfig(options, first_worker_.node(), incarnation), random, arena_)) {
+          MakeTableConfig(options, first_worker_.node(), incarnation), random, arena_)),
+      first_packet_queues_(workers.size()) {
   for (const auto& worker : workers) {
     queues_.emplace_back(*worker, options.kernel_queue_length,
                          std::bind_front(&PassRecords, std::ref(*worker)));
@@ -56,13 +59,44 @@ bool ShardKernel::TakeDatagram(Endpoint source, Endpoint destination, Network::B
                             bytes.first(sizeof(tunnel::Probe)));
       break;
     case Counter::kPassedToWorker:
-      if (queue.TryPush({now, std::move(datagram)})) break;
-      CountOutcome(tables_.GetTable<fastpath::CpuEntry>().front(), Counter::kWorkerQueueFull);
+      if (verdict.has_credit ? TryQueueFirstPacket(verdict.worker_index, {now, std::move(datagram)})
+                             : queue.TryPush({now, std::move(datagram)})) {
+        break;
+      }
+      CountOutcome(
+          tables_.GetTable<fastpath::CpuEntry>().front(),
+          verdict.has_credit ? RefuseFirstPacket(tables_, verdict) : Counter::kWorkerQueueFull);
       break;
     default:
       break;
   }
   return verdict.outcome != Counter::kPassedToKernel;
+}
+
+bool ShardKernel::TryQueueFirstPacket(int worker_index, Record record) {
+  Worker& worker = *workers_[worker_index];
+  std::deque<Record>& queue = first_packet_queues_.at(worker_index);
+  // See KernelQueue::TryPush().
+  if ((worker.core() == nullptr || worker.IsPaused()) && queue.size() >= queue_length_)
+    return false;
+  queue.push_back(std::move(record));
+  worker.Wake();
+  return true;
+}
+
+bool ShardKernel::ReadLastInput(int worker_index, Time now, InputState input_state) {
+  auto& core = dynamic_cast<shard::ShardWorker&>(*workers_[worker_index]->core());
+  std::deque<Record>& queue = first_packet_queues_.at(worker_index);
+  return core.ReadFirstPackets(now, input_state, [&](size_t max_count) {
+    size_t count = 0;
+    for (; count < max_count && !queue.empty(); ++count, queue.pop_front()) {
+      core.ReceiveFromFastPath(now, [&](Time, shard::DataPath& path) {
+        path.HandleFirstPacket(now, queue.front().arrival_time,
+                               std::get<Network::Buffer>(queue.front().body));
+      });
+    }
+    return count;
+  });
 }
 
 void ShardKernel::SendDelivery(const fastpath::Verdict& verdict, Bytes packet) {

@@ -20,6 +20,7 @@ class ShardKernel final : public Kernel {
 
   shard::DataPathServices GetServices() { return {tables_, &uplink_}; }
   bool TakeDatagram(Endpoint source, Endpoint destination, Network::Buffer& datagram) override;
+  bool ReadLastInput(int worker_index, Time now, InputState input_state) override;
 
  private:
   struct Record {
@@ -27,9 +28,12 @@ class ShardKernel final : public Kernel {
     std::variant<Network::Buffer, fastpath::SegmentEvent> body;
   };
 
+  bool TryQueueFirstPacket(int worker_index, Record record);
   static void PassRecords(Worker& worker, Time now, std::span<const Record> records);
   void SendDelivery(const fastpath::Verdict& verdict, Bytes packet);
 
+  const std::span<const std::unique_ptr<Worker>> workers_;
+  const size_t queue_length_;
   const Worker& first_worker_;  // All workers have the machine's clock.
   Network& network_;
   Uplink uplink_;
@@ -37,7 +41,8 @@ class ShardKernel final : public Kernel {
   const fastpath::TableSet tables_;
   // It shares the counters of worker 0, which is safe on one thread.
   fastpath::NativeFastPath program_{tables_, 0};
-  std::deque<KernelQueue<Record>> queues_;  // By worker index.
+  std::deque<KernelQueue<Record>> queues_;               // By worker index.
+  std::vector<std::deque<Record>> first_packet_queues_;  // Likewise.
 };
 
 }  // namespace shardnat::sim

@@ -81,6 +81,11 @@ void Worker::Resume() {
   ScheduleIteration(world_.now());
 }
 
+void Worker::Wake() {
+  is_woken_ = true;
+  ScheduleIteration(world_.now() + kIterationDelay);
+}
+
 void Worker::QueueInput(Input input) {
   if (core_ == nullptr) return;
   inputs_.push_back(std::move(input));
@@ -133,6 +138,7 @@ void Worker::ReportEvent(Event event) {
 }
 
 void Worker::ScheduleIteration(Time time) {
+  if (iteration_duration_ > 0s) time = std::max(time, input_time_ + iteration_duration_);
   iteration_time_ = std::min(iteration_time_, time);
   if (iteration_time_ >= (timer_times_.empty() ? kNever : timer_times_.back())) return;
   timer_times_.push_back(iteration_time_);
@@ -167,7 +173,7 @@ bool Worker::HasSubstantialInput() {
       if (!ParseFrames(datagram.bytes).empty()) return true;
     }
   }
-  return !inputs_.empty();
+  return !inputs_.empty() || is_woken_;
 }
 
 std::optional<PausePoint> Worker::TakeDuePause() {
@@ -180,13 +186,14 @@ std::optional<PausePoint> Worker::TakeDuePause() {
 }
 
 InputState Worker::ReadInput() {
-  if (!HasInput()) return InputState::kDrained;
-  idle_iteration_count_ = 0;
+  if (std::exchange(is_woken_, false) || HasInput()) idle_iteration_count_ = 0;
   const Time now = ReadClock();
   ReadSocket(now, SocketIndex::kPrimary);
   ReadSocket(now, SocketIndex::kSecondary);
   for (const Input& input : std::exchange(inputs_, {})) input(now);
-  return HasInput() ? InputState::kBacklogged : InputState::kDrained;
+  const InputState input_state = HasInput() ? InputState::kBacklogged : InputState::kDrained;
+  if (kernel_ != nullptr && kernel_->ReadLastInput(worker_index_, now, input_state)) Wake();
+  return input_state;
 }
 
 void Worker::ReadSocket(Time now, SocketIndex socket) {

@@ -40,6 +40,10 @@ class Worker final : public DatagramSender, public EventSink {
   // `kernel` gets each datagram before the sockets do, also while the worker is stopped. It may be
   // null.
   void SetKernel(Kernel* kernel) { kernel_ = kernel; }
+  // Starts an iteration, for Kernel::ReadLastInput().
+  void Wake();
+  // Limits the worker's capacity: its iterations start at least `duration` apart.
+  void SetIterationDuration(Duration duration) { iteration_duration_ = duration; }
   void Pause(PausePoint point);
   void Resume();
 
@@ -90,10 +94,12 @@ class Worker final : public DatagramSender, public EventSink {
   std::array<std::deque<QueuedDatagram>, kSocketsPerWorker> socket_queues_;
   std::vector<Input> inputs_;
 
-  Time iteration_time_ = kNever;   // The true time at which the next iteration is due.
+  Time iteration_time_ = kNever;  // The true time at which the next iteration is due.
+  Duration iteration_duration_{};
   std::vector<Time> timer_times_;  // Of the scheduled calls of HandleTimer(), latest first.
   int idle_iteration_count_ = 0;   // Consecutive immediate iterations without input.
 
+  bool is_woken_ = false;
   bool is_paused_ = false;
   std::optional<PausePoint> requested_pause_;
   Time pause_request_time_;

@@ -100,18 +100,5 @@ TEST(BuddyTranslationTest, SegmentFollowsItsReferralWhicheverShardHasCrashed) {
   }
 }
 
-TEST(BuddyTranslationTest, ConnectionsBeyondTheFastPathsCapacityPassAndEndAfterTheirClose) {
-  OwnershipScenario sim({.fast_path_session_capacity = 4});
-  sim.ConnectFlows(8);
-  sim.RunFor(1s);
-  ExpectFlowsToPassWithoutStoreAnd(kShardA, sim);
-
-  for (const Flow& flow : sim.traffic().flows()) sim.traffic().CloseFlow(flow, Side::kVm);
-  sim.RunFor(1s);
-  sim.network().RemoveAllRules();
-  EXPECT_TRUE(sim.RunUntil(
-      [&] { return sim.cluster().ListSessions(kShardB, OwnershipScenario::kSlice).empty(); }, 60s));
-}
-
 }  // namespace
 }  // namespace shardnat::sim

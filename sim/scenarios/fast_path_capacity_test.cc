@@ -1,22 +1,33 @@
-// A full fast-path table may cost speed, but no packet.
-
-#include <gtest/gtest-spi.h>
+// A flow that does not fit the fast path's tables is refused. A snapshot can still exceed them,
+// which may cost speed, but no packet.
 
 #include "sim/scenarios/scenario.h"
 
 namespace shardnat::sim {
 namespace {
 
+constexpr uint32_t kCapacity = 4;
+constexpr SliceId kFullSlice{0};
+
+// The replicas of kFullSlice start with full tables.
 class FastPathCapacityTest : public testing::Test {
  protected:
-  static constexpr uint32_t kCapacity = 4;
+  FastPathCapacityTest() { FillTables(kFullSlice); }
 
-  // Only the first half of the flows fit.
-  FastPathCapacityTest() {
-    for (uint32_t index = 0; index < 2 * kCapacity; ++index) {
-      sim_.ConnectFlow(sim_.PlaceOnSlice({sim_.GetVm()}, SliceId{0}));
+  const Flow& OpenFlow(SliceId slice) {
+    return sim_.traffic().OpenFlow(sim_.PlaceOnSlice({sim_.GetVm()}, slice));
+  }
+  void FillTables(SliceId slice) {
+    for (uint32_t index = 0; index < kCapacity; ++index) {
+      EXPECT_TRUE(sim_.ConnectFlow(sim_.PlaceOnSlice({sim_.GetVm()}, slice)).is_established);
     }
     sim_.RunFor(1s);
+  }
+  void CloseFlowsOfFullSlice() {
+    for (size_t index = 0; index < kCapacity; ++index) {
+      sim_.traffic().CloseFlow(flows_[index], Side::kVm);
+    }
+    sim_.RunFor(15s);
   }
 
   void SendAboveWorkerPacketRate() {
@@ -29,56 +40,94 @@ class FastPathCapacityTest : public testing::Test {
     }
     sim_.RunFor(1s);
   }
+  void ExpectNoLoss() {
+    EXPECT_EQ(sim_.cluster().GetCounter(kAllShards, "shard.dropped.worker_rate_limit"), 0);
+    for (const Flow& flow : flows_) {
+      EXPECT_TRUE(!flow.is_established || flow.undelivered_count == 0) << ToString(flow);
+    }
+  }
 
-  Scenario sim_{
-      {.shard_count = 2, .fast_path_session_capacity = kCapacity, .worker_packet_rate = 1000}};
+  Scenario sim_{{.fast_path_session_capacity = kCapacity, .worker_packet_rate = 1000}};
   const std::deque<Flow>& flows_ = sim_.traffic().flows();
 };
 
-TEST_F(FastPathCapacityTest, SessionsThatDoNotFitMayExceedTheWorkerPacketRate) {
-  SendAboveWorkerPacketRate();
-
-  EXPECT_EQ(sim_.cluster().GetCounter(kAllShards, "shard.dropped.worker_rate_limit"), 0);
-  for (const Flow& flow : flows_) EXPECT_EQ(flow.undelivered_count, 0) << ToString(flow);
-}
-
-TEST_F(FastPathCapacityTest, FirstPacketThatAwaitsABuddyLimitsNoOtherSession) {
-  sim_.cluster().CrashNode(sim_.GetBuddy(SliceId{0}));
+TEST_F(FastPathCapacityTest, FlowIsRefusedWhileEitherReplicaIsFull) {
+  ASSERT_EQ(sim_.GetOwner(SliceId{1}), sim_.GetBuddy(kFullSlice));
+  ASSERT_EQ(sim_.GetBuddy(SliceId{3}), sim_.GetOwner(kFullSlice));
+  const std::array refused_flows = {&OpenFlow(SliceId{1}), &OpenFlow(SliceId{3})};
+  const Flow& other_flow = OpenFlow(SliceId{2});
   sim_.RunFor(1s);
-  sim_.traffic().OpenFlow(sim_.PlaceOnSlice({sim_.GetVm()}, SliceId{0}));
-  SendAboveWorkerPacketRate();
+  EXPECT_TRUE(other_flow.is_established);
+  for (const Flow* flow : refused_flows) EXPECT_FALSE(flow->public_endpoint);
+  EXPECT_EQ(sim_.cluster().GetCounter(kAllShards, "shard.refused.table_full"), 2);
 
-  EXPECT_EQ(sim_.cluster().GetCounter(kAllShards, "shard.dropped.worker_rate_limit"), 0);
+  CloseFlowsOfFullSlice();
+  for (const Flow* flow : refused_flows) sim_.traffic().SendPacket(*flow, Side::kVm);
+  sim_.RunFor(1s);
+  for (const Flow* flow : refused_flows) EXPECT_TRUE(flow->is_established);
 }
 
 TEST_F(FastPathCapacityTest, ShortStallOfTheWorkerLimitsNoSession) {
-  Worker& worker = sim_.cluster().GetWorker(sim_.GetOwner(SliceId{0}));
+  for (uint32_t index = 0; index < kCapacity; ++index) OpenFlow(kFullSlice);
+  sim_.RunFor(1s);
+  Worker& worker = sim_.cluster().GetWorker(sim_.GetOwner(kFullSlice));
   sim_.ScheduleAfter(100ms, [&] { worker.Pause(PausePoint::kBetweenIterations); });
   sim_.ScheduleAfter(150ms, [&] { worker.Resume(); });
   SendAboveWorkerPacketRate();
-
-  const auto drop_count = sim_.cluster().GetCounter(kAllShards, "shard.dropped.worker_rate_limit");
-  // A known issue: the fast path cannot tell these packets from a flood.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drop_count, 0), "drop_count");
+  ExpectNoLoss();
 }
 
-TEST_F(FastPathCapacityTest, SessionsEnterTheFastPathOnceEntriesAreFree) {
-  const auto count_fast_replies = [&] {
+// The second half of the flows are missing from the table of their slice's buddy.
+class ExcessiveSnapshotTest : public FastPathCapacityTest {
+ protected:
+  static constexpr SliceId kSlice{2};
+
+  ExcessiveSnapshotTest() {
+    FillTables(kSlice);
+    sim_.cluster().CrashNode(sim_.GetBuddy(kSlice));
+    sim_.RunFor(1s);
+  }
+  void CrashOwner() {
+    sim_.cluster().CrashNode(sim_.GetOwner(kSlice));
+    sim_.RunFor(1s);
+  }
+  // Expects a reply to arrive on each of those flows.
+  uint64_t CountFastReplies() {
     constexpr const char* kCounterName = "shard.fast_inbound_translated";
     const auto previous_count = sim_.cluster().GetCounter(kAllShards, kCounterName);
     for (size_t index = kCapacity; index < flows_.size(); ++index) {
       EXPECT_TRUE(sim_.ProbeFlow(flows_[index], Side::kServer));
     }
     return sim_.cluster().GetCounter(kAllShards, kCounterName) - previous_count;
-  };
-  ASSERT_EQ(count_fast_replies(), 0);
-
-  for (size_t index = 0; index < kCapacity; ++index) {
-    sim_.traffic().CloseFlow(flows_[index], Side::kVm);
   }
-  sim_.RunFor(15s);
+};
 
-  EXPECT_EQ(count_fast_replies(), kCapacity);
+TEST_F(ExcessiveSnapshotTest, SessionsThatDoNotFitMayExceedTheWorkerPacketRate) {
+  CrashOwner();
+  OpenFlow(kSlice);  // Its wait is no lag of the worker.
+  SendAboveWorkerPacketRate();
+  ExpectNoLoss();
+}
+
+TEST_F(ExcessiveSnapshotTest, BuddyTranslatesSessionsThatDoNotFitWithoutTheStore) {
+  sim_.IsolateFromStore({kAllShards});
+  CrashOwner();
+  EXPECT_EQ(CountFastReplies(), 0);
+  for (const Flow& flow : flows_) EXPECT_TRUE(sim_.AuditFlow(flow)) << ToString(flow);
+
+  for (const Flow& flow : flows_) sim_.traffic().CloseFlow(flow, Side::kVm);
+  sim_.RunFor(1s);
+  sim_.network().RemoveAllRules();
+  const Node buddy = sim_.GetBuddy(kSlice);
+  EXPECT_TRUE(
+      sim_.RunUntil([&] { return sim_.cluster().ListSessions(buddy, kSlice).empty(); }, 60s));
+}
+
+TEST_F(ExcessiveSnapshotTest, SessionsEnterTheFastPathOnceEntriesAreFree) {
+  CrashOwner();
+  ASSERT_EQ(CountFastReplies(), 0);
+  CloseFlowsOfFullSlice();
+  EXPECT_EQ(CountFastReplies(), kCapacity);
 }
 
 }  // namespace

@@ -41,7 +41,8 @@ Options DrawOptions(Random& random, bool has_single_faults) {
 
 void DrawFastPathOptions(Random& random, SeedPlan& plan) {
   Options& options = plan.options;
-  if (DrawBool(random, 0.1)) options.fast_path_session_capacity = 16;
+  plan.has_small_tables = DrawBool(random, 0.1);
+  options.fast_path_session_capacity = plan.has_small_tables ? 16 : 4096;
   if (!plan.has_single_faults && DrawBool(random, 0.2)) options.kernel_queue_length = 8;
 }
 

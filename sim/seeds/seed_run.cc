@@ -78,7 +78,8 @@ class SeedRun {
   }
 
   void ExcuseExpectedRefusals() {
-    if (plan_.has_scarce_ports) deliveries_.AddExcuse({Scope::kFirstPackets});
+    if (plan_.has_scarce_ports || plan_.has_small_tables)
+      deliveries_.AddExcuse({Scope::kFirstPackets});
     if (plan_.session_cap) {
       deliveries_.AddExcuse({.scope = Scope::kFirstPackets, .tenant = kCappedTenant});
     }
@@ -228,7 +229,7 @@ class SeedRun {
   }
 
   void CheckAdmission() {
-    if (!plan_.expires_all_sessions && plan_.has_scarce_ports) return;
+    if (!plan_.expires_all_sessions && (plan_.has_scarce_ports || plan_.has_small_tables)) return;
     const nat::Settings& nat = plan_.options.shard.slice.nat;
     // After the loss of every slice, new flows wait for the operator and for the port quarantine.
     if (HadDoubleLoss()) {
@@ -237,6 +238,11 @@ class SeedRun {
         simulation_.RunFor(nat.port_quarantine_same_remote - nat.port_quarantine +
                            kMapPropagationDelay);
       }
+    }
+    if (plan_.has_small_tables) {
+      const size_t count = plan_.options.fast_path_session_capacity / 4;
+      return ExpectProgress(ConnectFlows(ToNumber(kUnlimitedTenant), count, count) == count,
+                            "new flows to succeed in empty tables (P6)");
     }
     // With scarce ports, the flows towards one server exceed the ports of their home.
     const size_t slice_port_count =

@@ -12,6 +12,7 @@ enum class Counter : uint8_t {
   kOutboundSentByWorker,  // These two were translated, but XDP could not send them.
   kInboundSentByWorker,
   kPassedToWorker,
+  kRefusedWithoutCredit,
   kPassedToKernel,
   kProbeAnswered,
   // The rest are drops.

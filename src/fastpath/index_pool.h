@@ -32,6 +32,10 @@ class IndexPool {
     }
     return index;
   }
+  // Whether more than a sixteenth of the share is free, counting `pending_count` indexes as freed.
+  bool HasReserve(size_t pending_count = 0) const {
+    return limit_ - next_unused_ + free_indexes_.size() + pending_count > (limit_ - first_) / 16;
+  }
   void FreeIndex(uint32_t index) { free_indexes_.push_back(index); }
   // The part of `table` that has ever been taken.
   template <typename Entry>

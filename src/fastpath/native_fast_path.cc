@@ -17,6 +17,9 @@ Verdict NativeFastPath::ProcessDatagram(Time now, MutableBytes datagram, bool is
     verdict.outcome = AnswerProbe(*this, tables_.shard(), ToNanoseconds(now), datagram.data(),
                                   datagram.data() + datagram.size());
   }
+  if (verdict.outcome == Counter::kRefusedWithoutCredit) {
+    verdict.outcome = RefuseFirstPacket(tables_, verdict);
+  }
   CountDatagram(tables_.shard(), cpu_, verdict.hop,
                 is_output_buffered || verdict.outcome == Counter::kPassedToWorker);
   CountOutcome(cpu_, verdict.outcome);

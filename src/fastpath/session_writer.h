@@ -42,6 +42,8 @@ class SessionWriter {
   // all sessions. Call it again whenever a result of `is_blocked` has changed.
   void SetDestinationFilter(std::function<bool(Ipv4Address)> is_blocked);
   bool HasFreeEntry() const { return indexes_.PeekIndex() || !removed_indexes_.empty(); }
+  // Whether to admit flows. The reserve is for those that other shards have already admitted.
+  bool HasRoom() const { return indexes_.HasReserve(removed_indexes_.size()) && vms_.HasRoom(); }
   // Whether AddSession() has ever failed.
   bool HasOverflowed() const { return has_overflowed_; }
 

@@ -24,6 +24,9 @@ class SliceWriter {
   void SetHasMissingSessions(bool has_missing_sessions) {
     tunnel::StoreShared(entry_.has_missing_sessions, has_missing_sessions);
   }
+  void SetSoleHolderVersion(MapVersion version) {
+    tunnel::StoreShared(entry_.sole_holder_version, version);
+  }
   void SetLeaseEnd(Time time) { tunnel::StoreShared(entry_.lease_end_ns, ToNanoseconds(time)); }
   void SetIpIdParity(bool parity) { tunnel::StoreShared(entry_.ip_id_parity, parity); }
   // Up to 68 ms after the last packet that the fast path has translated, or nullopt if none.

@@ -50,6 +50,12 @@ class TableReader {
     return slice != nullptr && tunnel::LoadShared(slice->generation) == state.generation;
   }
 
+  bool IsSoleHolder(SliceId id, MapVersion version) const {
+    const auto* slice = GetEntry<SliceEntry>(ToNumber(id));
+    return slice != nullptr && version != 0 &&
+           tunnel::LoadShared(slice->sole_holder_version) == version;
+  }
+
   bool HasMissingSessions(SliceId id) const {
     const auto* slice = GetEntry<SliceEntry>(ToNumber(id));
     return slice != nullptr && tunnel::LoadShared(slice->has_missing_sessions);

@@ -8,8 +8,9 @@
 namespace shardnat::fastpath {
 namespace {
 
-// A session has two entries, so full tables half fill the buckets.
-uint32_t GetSessionBucketCount(const Config& config) { return config.session_capacity / 4 + 256; }
+// A session has two entries, so full tables fill a quarter of each bucket on average. At half, one
+// session in 130 would find a bucket full.
+uint32_t GetSessionBucketCount(const Config& config) { return config.session_capacity / 2 + 256; }
 
 }  // namespace
 

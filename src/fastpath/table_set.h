@@ -8,6 +8,7 @@
 #include "base/address.h"
 #include "base/random.h"
 #include "base/time.h"
+#include "fastpath/admission_credits.h"
 #include "fastpath/tables.h"
 #include "nat/arena.h"
 
@@ -17,8 +18,8 @@ struct Config {
   ShardId shard{};
   Incarnation incarnation = 0;
   uint32_t worker_count = 1;
-  // Of both roles, divided equally among the workers. Packets of any further session go to its
-  // worker. Each takes 80 bytes.
+  // Of both roles, divided equally among the workers. Each takes 96 bytes. A snapshot can
+  // exceed it, and the packets of those sessions go to the worker.
   uint32_t session_capacity = 1 << 20;
   uint32_t vm_capacity = 1 << 18;    // Likewise.
   uint32_t slice_capacity = 0xffff;  // Above the greatest slice id.
@@ -71,7 +72,7 @@ class TableSet {
 
  private:
   std::tuple<std::span<ShardEntry>, std::span<SliceEntry>, std::span<Session>, std::span<VmEntry>,
-             std::span<Bucket>, std::span<CpuEntry>>
+             std::span<Bucket>, std::span<CpuEntry>, std::span<AdmissionEntry>>
       tables_;
 };
 
@@ -83,6 +84,7 @@ uint32_t GetEntryCount(const Config& config, uint32_t cpu_count) {
   if constexpr (std::is_same_v<Entry, VmEntry>) return config.vm_capacity;
   if constexpr (std::is_same_v<Entry, Bucket>) return GetBucketCount(config);
   if constexpr (std::is_same_v<Entry, CpuEntry>) return cpu_count + config.worker_count;
+  if constexpr (std::is_same_v<Entry, AdmissionEntry>) return config.worker_count;
   return 1;
 }
 

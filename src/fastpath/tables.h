@@ -40,6 +40,9 @@ struct alignas(32) SliceEntry {
   bool has_missing_sessions;        // Some sessions of `generation` did not fit in the tables.
   TableGeneration last_generation;  // Only for the worker.
   CoarseTime last_packet_time;      // Of any session.
+  // Under this map version, or none if it is 0, no other slice has a session of this slice's
+  // buckets.
+  MapVersion sole_holder_version;
 };
 
 // The part of a session that never changes.
@@ -192,7 +195,10 @@ struct ShardEntry {
   std::array<WorkerEntry, kMaxWorkerCount> workers;
   std::array<tunnel::Round, kMaxRouterCount> probed_rounds;
   std::array<uint32_t, 1024> ip_id_counters;
+  // An os::ExitMarker: the kernel sets kProcessExitFlag in the first word when the process ends.
+  alignas(8) std::array<uint32_t, 12> exit_marker;
 };
+inline constexpr uint32_t kProcessExitFlag = 0x4000'0000;  // FUTEX_OWNER_DIED.
 
 // The worker will not get an event of `session`. It finds the mark in a scan.
 inline void RecordLostEvent(ShardEntry& shard, uint32_t worker_index, Session& session) {

@@ -100,11 +100,16 @@ class Translator {
     }
     if (IsUnusableCopy(ip_header, end)) return Counter::kUnusableCopy;
     if (!is_known_sender) {
-      return PassTableMiss({TrafficClass::kTenantPacket, ToNumber(tenant)});
+      return IsFirstPacket(ip_header, end, header.stamp.map_version)
+                 ? TakeCredit(tenant)
+                 : PassTableMiss({TrafficClass::kTenantPacket, ToNumber(tenant)});
     }
     if (!RecordSendTime(header.stamp.send_time)) return Counter::kStaleDatagram;
-    if (HasOtherNumber(header) || !TryTranslate<Direction::kOutbound>(ip_header, end))
-      return PassToWorker(tenant);
+    if (HasOtherNumber(header)) {
+      const bool is_new_flow = header.GetMarks().is_previous_closed && !verdict_.hop.IsCopy();
+      return is_new_flow ? TakeCredit(tenant) : PassToWorker(tenant);
+    }
+    if (!TryTranslate<Direction::kOutbound>(ip_header, end)) return PassToWorker(tenant);
     if ((Load16(ip_header + packet::ipv4::kFragmentFieldOffset) & packet::ipv4::kDontFragment) ==
         0) {
       packet::ReplaceIpId(ip_header,
@@ -175,6 +180,30 @@ class Translator {
     return number.IsSet() && match_.session != nullptr &&
            GetFingerprint(number) !=
                tunnel::LoadShared(match_.session->datagram_rules.number_fingerprint);
+  }
+
+  // A datagram that misses the table may instead belong to a session that only the worker can find.
+  // The worker takes the credit for such a packet, and for any other that opens a session.
+  bool IsFirstPacket(const uint8_t* ip_header, const uint8_t* end, MapVersion map_version) const {
+    namespace tcp = packet::tcp;
+    if (match_.session != nullptr || packet_.shape != PacketShape::kTranslatable ||
+        verdict_.hop.IsCopy()) {
+      return false;
+    }
+    if (packet_.protocol != Protocol::kTcp) {
+      return slice_.has_lease && slice_.is_complete && tables_.IsSoleHolder(slice_id_, map_version);
+    }
+    const uint8_t* flags = ip_header + kTransportOffset + tcp::kFlagsOffset;
+    return flags + 1 <= end &&
+           (*flags & (tcp::kSyn | tcp::kAck | tcp::kRst | tcp::kFin)) == tcp::kSyn;
+  }
+
+  Counter TakeCredit(TenantId tenant) {
+    SelectWorker();
+    verdict_.sender = {TrafficClass::kTenantPacket, ToNumber(tenant)};
+    auto* entry = memory_.template GetEntry<AdmissionEntry>(verdict_.worker_index);
+    verdict_.has_credit = entry != nullptr && entry->credits.TryTakeCredit(tenant);
+    return verdict_.has_credit ? Counter::kPassedToWorker : Counter::kRefusedWithoutCredit;
   }
 
   bool HasProtocolAndTable(const Binding& binding) const {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "fastpath/admission_credits.h"
 #include "fastpath/tables.h"
 
 namespace shardnat::fastpath {
@@ -11,17 +12,31 @@ struct Verdict {
   // kOutboundTranslated: send the packet, without its tunnel header, to the internet.
   // kInboundTranslated: send `delivery`, followed by the packet, to the attachment's host.
   // kPassedToWorker: give the unchanged input to the worker `worker_index`.
+  // kRefusedWithoutCredit: call RefuseFirstPacket().
   // kPassedToKernel: the packet is not for a slice of this shard.
   // kProbeAnswered: return the datagram to its sender.
   Counter outcome = Counter::kMalformedDatagram;
   uint8_t worker_index = 0;
   bool is_probe = false;     // The caller must get the outcome from AnswerProbe().
   bool has_event = false;    // The worker `worker_index` must get `event`.
+  bool has_credit = false;   // The input is for the worker's queue of first packets.
   uint16_t packet_size = 0;  // Of a translated packet, without any padding after it.
   Sender sender;             // Of a packet that is translated or passed to a worker.
   tunnel::HopHeader hop;     // Of the input, for CountDatagram().
   tunnel::AttachedHeader delivery;
   SegmentEvent event;
 };
+
+// Counts a refusal of the first packet of `verdict`, and returns its credit if it has one. The
+// result is the packet's outcome. `memory` is as for TableReader.
+template <typename Memory>
+Counter RefuseFirstPacket(Memory& memory, const Verdict& verdict) {
+  auto* entry = memory.template GetEntry<AdmissionEntry>(verdict.worker_index);
+  if (entry == nullptr) return Counter::kWorkerQueueFull;
+  const TenantId tenant{verdict.sender.id};
+  if (verdict.has_credit) entry->credits.ReturnCredit(tenant);
+  return entry->refusals.TryCountRefusal(tenant) ? Counter::kRefusedWithoutCredit
+                                                 : Counter::kWorkerQueueFull;
+}
 
 }  // namespace shardnat::fastpath

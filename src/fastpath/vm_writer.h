@@ -34,6 +34,7 @@ class VmWriter {
   // `handle_delivery` for each VM to which the fast path has delivered since its previous visit.
   static constexpr Duration kScanPeriod = 100ms;
   void ScanEntries(Time now, absl::FunctionRef<void(const tunnel::AttachmentId&)> handle_delivery);
+  bool HasRoom() const { return indexes_.HasReserve(); }
 
  private:
   struct Usage {

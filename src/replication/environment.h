@@ -42,6 +42,8 @@ class Environment {
   virtual PeerLink GetPeerLink(SliceId slice, ShardId shard) = 0;
 
   virtual Health GetHealth() const = 0;
+  // Whether the worker's tables take more sessions, besides those that are in transit to it.
+  virtual bool HasTableRoom() const { return true; }
   virtual UplinkReport GetUplinkReport() const = 0;
   // Whether a host is silent, and no other shard is reachable that could tell whether it is dead.
   virtual bool MayBeCutFromHost() const = 0;

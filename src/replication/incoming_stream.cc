@@ -125,9 +125,10 @@ Time IncomingStream::Flush(Time now) {
   for (const auto& [sequence, segment] : buffered_segments_) {
     buffered_mask |= uint64_t{1} << (sequence - next_sequence_);
   }
-  SendMessage(context_, slice_, owner_.shard,
-              Ack{id_, offered_generation_, next_sequence_, buffered_mask, highest_transmission_,
-                  now, health, context_.incoming_snapshot_count});
+  SendMessage(
+      context_, slice_, owner_.shard,
+      Ack{id_, offered_generation_, next_sequence_, buffered_mask, highest_transmission_, now,
+          health, context_.incoming_snapshot_count, context_.environment.HasTableRoom()});
   acked_health_ = health;
   // An owner that has abandoned the stream answers the repeated ack with a Release.
   next_ack_time_ = now + context_.settings.ack_timeout;

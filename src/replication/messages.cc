@@ -26,7 +26,8 @@ auto TieFields(Segment& segment) {
 }
 auto TieFields(Ack& ack) {
   return std::tie(ack.stream, ack.offered_generation, ack.next_sequence, ack.buffered_mask,
-                  ack.highest_transmission, ack.send_time, ack.health, ack.snapshot_count);
+                  ack.highest_transmission, ack.send_time, ack.health, ack.snapshot_count,
+                  ack.has_table_room);
 }
 auto TieFields(CommitNotice& notice) {
   return std::tie(notice.stream, notice.committed_sequence, notice.grant_sequence,

@@ -16,6 +16,7 @@ constexpr uint8_t kAck[] = {
     0, 0, 0, 0, 0, 0, 0, 8,     // Send time.
     1,                          // Health.
     0, 0, 0, 2,                 // Snapshot count.
+    1,                          // Table room.
 };
 // clang-format on
 
@@ -30,6 +31,7 @@ TEST(MessagesTest, ParsesTheWireFormat) {
   EXPECT_EQ(ack.send_time, Time(8ns));
   EXPECT_EQ(ack.health, Health::kImpaired);
   EXPECT_EQ(ack.snapshot_count, 2);
+  EXPECT_TRUE(ack.has_table_room);
 }
 
 TEST(MessagesTest, RejectsEveryTruncation) {

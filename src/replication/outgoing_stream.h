@@ -64,7 +64,8 @@ class OutgoingStream {
   store::ReplicaId follower() const { return follower_; }
   StreamId id() const { return id_; }
   Time start_time() const { return start_time_; }
-  Health health() const { return health_; }  // The follower's, as of last_ack_time().
+  Health health() const { return health_; }                // The follower's, as of last_ack_time().
+  bool has_table_room() const { return has_table_room_; }  // Likewise.
   Time last_ack_time() const { return last_ack_time_; }
   // See Ack::offered_generation. Nothing before the first ack.
   std::optional<uint64_t> acked_generation() const { return acked_generation_; }
@@ -100,6 +101,7 @@ class OutgoingStream {
   std::optional<uint64_t> acked_generation_;
   Time last_ack_time_ = Time::min();
   Health health_ = Health::kHealthy;
+  bool has_table_room_ = true;
 };
 
 }  // namespace shardnat::replication

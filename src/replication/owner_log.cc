@@ -9,7 +9,7 @@ namespace shardnat::replication {
 namespace {
 
 // The uncommitted entries up to which an idle log admits flows.
-constexpr uint64_t kInitialAdmissionWindow = 256;
+constexpr uint64_t kInitialAdmissionWindow = 128;
 // These leave room in the window of a stream for the records of new flows.
 constexpr size_t kMaxUncommittedDeferredBatchCount = 6;
 // Until a store that has lost data is repaired, two replicas can disagree about an intent, and each
@@ -47,6 +47,10 @@ bool OwnerLog::CanAdmit() const {
   return HasBuddy() && GetUncommittedCount() <
                            kInitialAdmissionWindow +
                                (commit_index_ - std::min(commit_index_, older_commit_sample_));
+}
+
+bool OwnerLog::HasTableRoom() const {
+  return context_.environment.HasTableRoom() && (!buddy_ || buddy_->has_table_room());
 }
 
 void OwnerLog::SampleCommitIndex(Time now) {

@@ -21,6 +21,7 @@ class OwnerLog final : public Log {
   LogIndex AppendBarrier() override;
   LogIndex GetCommitIndex() const override { return commit_index_; }
   bool HasBuddy() const override { return has_buddy_ && !is_closing_; }
+  bool HasTableRoom() const override;
   bool CanAdmit() const override;
   Time GetConfirmationTime() const override { return confirmation_time_; }
   Duration GetInheritedLag() const override { return inherited_lag_; }

@@ -7,12 +7,18 @@
 namespace shardnat::server {
 namespace {
 
-// About 22,000 first packets. An overloaded worker must read it within failover.max_packet_age, or
-// it drops other shards' quota messages as stale, and their admission stops too.
+// About 22,000 SYNs or messages.
 constexpr uint32_t kQueueByteCount = 4 << 20;
 constexpr size_t kMaxRecordsPerRead = 256;
 // The records of one read share a clock reading for this long.
 constexpr Duration kMaxClockReadingAge = 10ms;
+
+// A queue also grows while the process is stopped. With a reading from before that, a packet would
+// pass the checks of its age and of the lease after a pause of any length. So this advances `now`.
+Time GetArrivalTime(const bpf::RecordHeader& header, Time& now) {
+  if (const Time time = os::ReadClock(); time - now > kMaxClockReadingAge) now = time;
+  return std::min(now, Time(Duration(header.arrival_time_ns)));
+}
 
 }  // namespace
 
@@ -70,6 +76,10 @@ absl::Status ShardFastPath::ConnectWorker(Worker& worker, shard::ShardWorker& co
   io::RawIpSocket& uplink = uplinks_[index];
   worker.AddOutput({[&uplink] { uplink.FlushPackets(); },
                     [&uplink](CounterMap& total) { uplink.AddDropCounters(total); }});
+  RETURN_IF_ERROR(worker.SetLastInput(kernel_->GetFirstPacketQueue(index).GetDescriptor(),
+                                      [this, index, &core](Time& now, InputState input_state) {
+                                        return ReadFirstPackets(now, input_state, index, core);
+                                      }));
   return worker.AddDatagramInput(
       {.descriptor = kernel_->GetQueue(index).GetDescriptor(),
        .read_datagrams = [this, index, &core](Time& now) { return ReadQueue(now, index, core); },
@@ -80,10 +90,7 @@ absl::Status ShardFastPath::ConnectWorker(Worker& worker, shard::ShardWorker& co
 
 InputState ShardFastPath::ReadQueue(Time& now, int worker_index, shard::ShardWorker& core) {
   const auto handle_record = [&](const bpf::RecordHeader& header, Bytes body) {
-    // The queue also grows while the process is stopped. With a reading from before that, a packet
-    // would pass the checks of its age and of the lease after a pause of any length.
-    if (const Time time = os::ReadClock(); time - now > kMaxClockReadingAge) now = time;
-    const Time arrival_time = std::min(now, Time(Duration(header.arrival_time_ns)));
+    const Time arrival_time = GetArrivalTime(header, now);
     core.ReceiveFromFastPath(now, [&](Time, shard::DataPath& path) {
       switch (header.type) {
         case bpf::RecordType::kDatagram:
@@ -103,6 +110,18 @@ InputState ShardFastPath::ReadQueue(Time& now, int worker_index, shard::ShardWor
       kernel_->GetQueue(worker_index).ReadRecords(kMaxRecordsPerRead, handle_record);
   wakeups.FinishRead(fastpath::ToNanoseconds(now), count);
   return count < kMaxRecordsPerRead ? InputState::kDrained : InputState::kBacklogged;
+}
+
+bool ShardFastPath::ReadFirstPackets(Time& now, InputState input_state, int worker_index,
+                                     shard::ShardWorker& core) {
+  const auto handle_record = [&](const bpf::RecordHeader& header, Bytes body) {
+    const Time arrival_time = GetArrivalTime(header, now);
+    core.ReceiveFromFastPath(
+        now, [&](Time, shard::DataPath& path) { path.HandleFirstPacket(now, arrival_time, body); });
+  };
+  return core.ReadFirstPackets(now, input_state, [&](size_t max_count) {
+    return kernel_->GetFirstPacketQueue(worker_index).ReadRecords(max_count, handle_record);
+  });
 }
 
 void ShardFastPath::SendUnroutedPacket(Time now, Time arrival_time, Bytes packet,

@@ -46,6 +46,8 @@ class ShardFastPath {
 
   absl::Status LoadProgram(const config::ShardConfig& config);
   InputState ReadQueue(Time& now, int worker_index, shard::ShardWorker& core);
+  bool ReadFirstPackets(Time& now, InputState input_state, int worker_index,
+                        shard::ShardWorker& core);
   void SendUnroutedPacket(Time now, Time arrival_time, Bytes packet, shard::DataPath& path);
 
   UplinkFilter uplink_filter_;

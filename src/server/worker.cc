@@ -60,6 +60,11 @@ absl::Status Worker::AddDatagramInput(const DatagramInput& input) {
   });
 }
 
+absl::Status Worker::SetLastInput(int descriptor, LastReader read) {
+  read_last_input_ = std::move(read);
+  return loop_->AddInput(core_id_, descriptor, [] { return InputState::kDrained; });
+}
+
 void Worker::AddDropCounters(CounterMap& total) {
   for (const DatagramInput& input : datagram_inputs_) input.add_drop_counters(total);
   for (const Output& output : outputs_) output.add_drop_counters(total);
@@ -112,6 +117,7 @@ Time Worker::Poll(Time now, InputState input_state) {
       next_poll_time = std::min(next_poll_time, read_time);
     }
   }
+  if (read_last_input_ && read_last_input_(now, input_state)) next_poll_time = now;
   if (now != start_time) {  // The sockets were last seen empty before the stall.
     input_state = InputState::kBacklogged;
     next_poll_time = start_time;

@@ -34,6 +34,10 @@ class Worker final : private NodeCore {
     std::function<Time()> get_next_read_time;
   };
 
+  // Reads one batch after all other input of an iteration, which has left `input_state`. It treats
+  // `now` as DatagramInput does, and returns whether more remains, which is no backlog.
+  using LastReader = std::function<bool(Time& now, InputState input_state)>;
+
   // A destination of packets other than the worker's sockets and devices.
   struct Output {
     std::function<void()> flush;  // After each poll.
@@ -54,6 +58,8 @@ class Worker final : private NodeCore {
   absl::Status AddDevice(io::TunDevice& device, DeviceHandler handler);
   void RemoveDevice(io::TunDevice& device);
   absl::Status AddDatagramInput(const DatagramInput& input);
+  // An event on `descriptor` starts an iteration.
+  absl::Status SetLastInput(int descriptor, LastReader read);
   void AddOutput(Output output) { outputs_.push_back(std::move(output)); }
   void AddDropCounters(CounterMap& total);
 
@@ -77,6 +83,7 @@ class Worker final : private NodeCore {
   NodeCore* core_ = nullptr;
   std::vector<io::TunDevice*> devices_;
   std::vector<DatagramInput> datagram_inputs_;
+  LastReader read_last_input_;
   std::vector<Output> outputs_;
   CounterMap removed_device_drops_;
   std::thread thread_;

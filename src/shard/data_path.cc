@@ -33,7 +33,8 @@ DataPath::DataPath(const ShardConfig& config, Incarnation incarnation, int worke
       native_path_(tables_, worker_index),
       hosts_(tables_, worker_index, vms_, vm_writer_, batch_, events),
       output_(config, incarnation, vms_, announcer, uplink_, hosts_, batch_, drops_),
-      input_(config, filter_, vms_, maps, hosts_, output_, drops_) {
+      input_(config, filter_, vms_, maps, hosts_, output_, drops_),
+      credits_(*tables_.GetEntry<fastpath::AdmissionEntry>(worker_index)) {
   Reload();
 }
 
@@ -88,6 +89,10 @@ void DataPath::ReceiveDatagram(Time now, const Datagram& datagram) {
   } else if (verdict.outcome == Counter::kProbeAnswered) {
     output_.SendFinishedDatagram(datagram.source, bytes.first(sizeof(tunnel::Probe)));
   } else if (verdict.outcome == Counter::kPassedToWorker) {
+    if (verdict.has_credit) {
+      tables_.GetEntry<fastpath::AdmissionEntry>(verdict.worker_index)
+          ->credits.ReturnCredit(TenantId{verdict.sender.id});
+    }
     HandleDatagram(now, now, bytes);
   }
 }
@@ -95,6 +100,25 @@ void DataPath::ReceiveDatagram(Time now, const Datagram& datagram) {
 void DataPath::HandleDatagram(Time now, Time arrival_time, Bytes datagram) {
   last_arrival_time_ = arrival_time;
   if (const auto input = input_.DecodeDatagram(now, arrival_time, datagram)) {
+    handler_.HandleInput(*input);
+  }
+}
+
+bool DataPath::ReadFirstPackets(Time now, InputState input_state, CreditIssuer::Reader read) {
+  return credits_.ReadBatch(now, input_state, [&](size_t max_count) {
+    const size_t count = read(max_count);
+    has_unread_first_packets_ = count == max_count;
+    return count;
+  });
+}
+
+void DataPath::HandleFirstPacket(Time now, Time arrival_time, Bytes datagram) {
+  last_first_packet_arrival_time_ = arrival_time;
+  const auto header = tunnel::ReadHeader<tunnel::AttachedHeader>(datagram);
+  SHARDNAT_CHECK(header.has_value());
+  if (!credits_.RedeemCredit(header->attachment.tenant, now - arrival_time)) return;
+  if (auto input = input_.DecodeDatagram(now, arrival_time, datagram)) {
+    input->header.has_credit = true;
     handler_.HandleInput(*input);
   }
 }
@@ -132,6 +156,7 @@ Time DataPath::Poll(Time now, InputState input_state, Time oldest_held_arrival) 
       tunnel::LoadShared(tables_.shard().workers[worker_index_].lost_event_count);
   if (std::exchange(lost_event_count_, lost_count) != lost_count) handler_.HandleLostEvents();
   RunMaintenance(now);
+  credits_.Poll(now);
   fastpath::RaiseMapVersion(tables_, placement::GetVersion(maps_.map()));
   hosts_.Poll(now);
   batch_.Flush(sender_);
@@ -145,7 +170,8 @@ Time DataPath::Poll(Time now, InputState input_state, Time oldest_held_arrival) 
   // Until a router has noticed a restart, it would take this progress for the previous process's.
   start_time_ = std::min(start_time_, now);
   if (now < start_time_ + config_.link.max_packet_age) return now + heartbeat_timeout / 4;
-  finished_time_ = std::min(oldest_held_arrival, read_time);
+  finished_time_ = std::min({oldest_held_arrival, read_time,
+                             has_unread_first_packets_ ? last_first_packet_arrival_time_ : now});
   return now + heartbeat_timeout / 4;
 }
 
@@ -159,6 +185,9 @@ void DataPath::AddToStatus(ShardStatus& status) const {
   status.uplink = uplink_status_;
   status.silent_hosts = hosts_.monitor().ListSilentHosts(now_);
   drops_.AddTo(status.drops);
+  status.refusals[std::string(GetName(slice::Refusal::kOverload))] +=
+      credits_.total_refusal_count();
+  status.overload_duration = credits_.GetOverloadDuration(now_);
   if (worker_index_ != 0) return;
   for (uint8_t index = 0; index < ToNumber(Counter::kCount); ++index) {
     const Counter counter{index};

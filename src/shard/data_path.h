@@ -5,6 +5,7 @@
 #include "fastpath/native_fast_path.h"
 #include "fastpath/session_writer.h"
 #include "replication/environment.h"
+#include "shard/credit_issuer.h"
 #include "shard/packet_input.h"
 #include "store/cluster_state.h"
 
@@ -48,10 +49,15 @@ class DataPath {
   // Runs the fast path on a tunnel datagram from the worker's socket, which no XDP program has
   // seen.
   void ReceiveDatagram(Time now, const Datagram& datagram);
-  // These three take what the fast path has left to this worker.
+  // These take what the fast path has left to this worker.
   void HandleDatagram(Time now, Time arrival_time, Bytes datagram);
+  // Only for the reader of ReadFirstPackets(). The fast path has authenticated `datagram`.
+  void HandleFirstPacket(Time now, Time arrival_time, Bytes datagram);
   void HandlePlainPacket(Time arrival_time, Bytes packet);
   void HandleEvent(const fastpath::SegmentEvent& event);
+
+  // See CreditIssuer::ReadBatch().
+  bool ReadFirstPackets(Time now, InputState input_state, CreditIssuer::Reader read);
 
   // Ends an iteration, and returns the time of the next. The worker holds no packet that arrived
   // before `oldest_held_arrival`.
@@ -61,10 +67,12 @@ class DataPath {
   fastpath::SessionWriter& sessions() { return sessions_; }
   nat::DetachHistory& detaches() { return vms_.detaches(); }
   VmDirectory& vms() { return vms_; }
+  CreditIssuer& credits() { return credits_; }
   HostOutput& hosts() { return hosts_; }
   PacketOutput& output() { return output_; }
   // Of the paths to the internet and to the hosts.
   replication::Health GetOutputHealth() const;
+  bool HasTableRoom() const { return sessions_.HasRoom(); }
   bool HasUnreachableHost() const { return hosts_.monitor().HasFailedSearch(); }
   // Worker 0 also reports the fast path's counters.
   void AddToStatus(ShardStatus& status) const;
@@ -91,12 +99,15 @@ class DataPath {
   HostOutput hosts_;
   PacketOutput output_;
   PacketInput input_;
+  CreditIssuer credits_;
   absl::Status uplink_status_;
   Time now_{};  // Of the last Poll() or cluster state.
   uint64_t lost_event_count_ = 0;
   Time next_vm_sweep_time_ = Time::min();
   Time start_time_ = kNever;
   Time last_arrival_time_ = Time::min();
+  Time last_first_packet_arrival_time_ = Time::min();
+  bool has_unread_first_packets_ = false;
   Time finished_time_ = Time::min();  // As of the last Poll().
 };
 

@@ -49,6 +49,11 @@ class HostedSlice final : private slice::SliceOutput {
  private:
   bool HasLease(Time now) const override;
   bool MayHaveLostFlows() const override;
+  bool TryTakeCredit(const packet::FlowKey& flow) override {
+    const bool has_credit = context_.data_path.credits().TryBorrowCredit(flow.tenant);
+    if (!has_credit) ReportRefusal(flow);
+    return has_credit;
+  }
   void ReportRefusal(const packet::FlowKey& flow) override;
   void SendEgress(Bytes packet, tunnel::TransitHistory history) override;
   void SendDelivery(VmId vm, TenantId tenant, Bytes packet,

@@ -57,6 +57,7 @@ struct ShardStatus {
   bool has_healthy_router = false;
   absl::Status uplink;
   std::vector<SilentHost> silent_hosts;
+  Duration overload_duration{};  // See CreditIssuer::GetOverloadDuration().
   StoreAccess store_access;
   std::vector<HostedSliceStatus> slices;  // In any role, ordered by id.
   CounterMap refusals;                    // By slice::Refusal.

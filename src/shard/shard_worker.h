@@ -26,6 +26,10 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler, private Da
   void Receive(Time now, std::span<const Datagram> datagrams) override;
   // `read` passes what the kernel has left to this worker to `path`.
   void ReceiveFromFastPath(Time now, absl::FunctionRef<void(Time now, DataPath& path)> read);
+  // The last input call of each iteration. See CreditIssuer::ReadBatch().
+  bool ReadFirstPackets(Time now, InputState input_state, CreditIssuer::Reader read) {
+    return context_.data_path.ReadFirstPackets(now, input_state, read);
+  }
   void HandleClusterState(Time now, store::ClusterStatePointer state);
   void HandleStoreResult(Time now, store::RequestId id, const store::TransactionResult& result);
   // Applies the routers, keys, blocked destinations and idle timeouts of a valid `config`.
@@ -39,6 +43,10 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler, private Da
   Time Poll(Time now, InputState input_state) override;
 
   ShardStatus GetStatus(Time now) const;
+  // The `overload` refusals, which belong to no slice.
+  const CreditIssuer::RefusalCounts& GetOverloadRefusals() {
+    return context_.data_path.credits().refusal_counts();
+  }
   const ShardConfig& GetConfig() const { return context_.config; }
   // Its tenants include the records that peers have supplied.
   const store::ClusterStatePointer& GetClusterState() const { return context_.cluster_state; }

@@ -10,10 +10,10 @@
 namespace shardnat::slice {
 namespace {
 
-// In saturation the waiting tenants share a queue that lasts for a few polls and stays in the
-// cache.
-constexpr size_t kSaturatedQueueLength = 512;
-constexpr size_t kMinSaturatedQueueLengthPerTenant = 16;
+// How many waiting packets one poll retries, and how many while the worker's input is backlogged.
+// Each is twice the worker's batch of first packets, so that a backlog ends during an overload too.
+constexpr int kRetryBudget = 64;
+constexpr int kMinRetryBudget = 8;
 constexpr int kBacklogSpeedup = 2;
 // A retry may be this much ahead of or behind its schedule, so short waits are not paced.
 constexpr Duration kPacingTolerance = 10ms;
@@ -35,8 +35,7 @@ Admission::Admission(SliceContext& context, Epoch epoch, replication::Log& log,
       queues_(queues),
       emitter_(emitter),
       processor_(processor),
-      quotas_(context.id, epoch, context.settings.quota, log, *this),
-      throttle_(context.settings.overload_threshold) {}
+      quotas_(context.id, epoch, context.settings.quota, log, *this) {}
 
 std::optional<Admission::Obstacle> Admission::FindObstacle(Time now, TenantId tenant) const {
   const quota::Verdict verdict = quotas_.CheckNewFlow(now, tenant);
@@ -48,6 +47,7 @@ std::optional<Admission::Obstacle> Admission::FindObstacle(Time now, TenantId te
   if (!log_.HasBuddy()) return Obstacle{Refusal::kBuddyUnreachable, true};
   if (verdict == quota::Verdict::kCapReached) return Obstacle{Refusal::kSessionCap, is_log_blocked};
   if (is_log_blocked) return Obstacle{Refusal::kBuddyUnreachable, true};
+  if (!log_.HasTableRoom()) return Obstacle{Refusal::kTableFull, true};
   if (verdict == quota::Verdict::kNeedsGrant) return Obstacle{Refusal::kQuotaUnavailable, true};
   if (verdict == quota::Verdict::kNeedsRateToken) {
     // This wait is bounded and short, so a packet that times out in it has had another obstacle.
@@ -59,13 +59,6 @@ std::optional<Admission::Obstacle> Admission::FindObstacle(Time now, TenantId te
   return std::nullopt;
 }
 
-bool Admission::ShouldShed(TenantId tenant) const {
-  if (!throttle_.IsSaturated() || is_retrying_) return false;
-  const size_t count = queues_.GetCount(GetQueueKey(tenant));
-  return count >= kMinSaturatedQueueLengthPerTenant &&
-         count * waiting_tenants_.size() >= kSaturatedQueueLength;
-}
-
 bool Admission::IsAdmitted(const packet::FlowKey& flow) const {
   const nat::Session* session = sessions_.FindByFlow(flow);
   return session != nullptr && !session->has_ended;
@@ -74,18 +67,16 @@ bool Admission::IsAdmitted(const packet::FlowKey& flow) const {
 void Admission::AdmitPacket(Time now, const TransitPacket& packet) {
   SHARDNAT_CHECK(packet.CanOpenSession());
   const TenantId tenant = packet.header.tenant;
-  if (ShouldShed(tenant)) return context_.CountRefusal(packet.GetFlow(), Refusal::kOverload);
+  if (!packet.header.has_credit && !is_retrying_ &&
+      !context_.output.TryTakeCredit(packet.GetFlow()))
+    return;
   const std::optional<Obstacle> obstacle = FindObstacle(now, tenant);
-  if (!obstacle &&
-      (is_retrying_ || (!throttle_.IsActive() && !waiting_tenants_.contains(tenant)))) {
+  if (!obstacle && (is_retrying_ || !waiting_tenants_.contains(tenant))) {
     CreateSession(now, packet);
     return;
   }
   const Obstacle cause = obstacle.value_or(Obstacle{Refusal::kOverload, true});
-  // Such a refusal costs half as much as a connection, so it is throttled too.
-  if (!cause.is_transient && (is_retrying_ || !throttle_.IsActive())) {
-    return RefuseAfterBarrier(now, packet, cause.reason);
-  }
+  if (!cause.is_transient) return RefuseAfterBarrier(now, packet, cause.reason);
   // The tenant's oldest packet has the least time left for a commit.
   if (!queues_.HasRoomFor(packet) && queues_.GetCount(GetQueueKey(tenant)) > 0) {
     queues_.PopPacket(GetQueueKey(tenant), [&](const TransitPacket& oldest) {
@@ -97,7 +88,7 @@ void Admission::AdmitPacket(Time now, const TransitPacket& packet) {
     return;
   }
   Backlog& backlog = waiting_tenants_[tenant];
-  if (obstacle || throttle_.IsActive()) backlog.cause = cause.reason;
+  if (obstacle) backlog.cause = cause.reason;
   quotas_.RecordWaitingCountChange(tenant);
 }
 
@@ -200,8 +191,7 @@ bool Admission::RetryFrontPacket(Time now, TenantId tenant) {
 bool Admission::TakePacedTurn(Time now, const WaitingPacket& front) {
   Backlog& backlog = waiting_tenants_[front.packet.header.tenant];
   const auto restart_schedule = [&] { backlog = {front.start_time, now, backlog.cause}; };
-  // Shedding leaves gaps between the start times, which must not become pauses.
-  if (backlog.retry_time == kNever || throttle_.IsSaturated()) restart_schedule();
+  if (backlog.retry_time == kNever) restart_schedule();
   const Time due_time =
       backlog.retry_time + (front.start_time - backlog.start_time) / kBacklogSpeedup;
   if (due_time < now - kPacingTolerance) restart_schedule();
@@ -212,7 +202,7 @@ bool Admission::TakePacedTurn(Time now, const WaitingPacket& front) {
 
 Time Admission::Poll(Time now, InputState input_state) {
   next_retry_time_ = kNever;
-  int budget = throttle_.StartPoll(now, input_state);
+  int budget = input_state == InputState::kDrained ? kRetryBudget : kMinRetryBudget;
   // The tenants take turns. One that cannot proceed gets no further turn in this poll.
   std::vector<TenantId> tenants;
   for (const auto& [tenant, backlog] : waiting_tenants_) tenants.push_back(tenant);
@@ -225,7 +215,6 @@ Time Admission::Poll(Time now, InputState input_state) {
     tenants.push_back(tenant);
     --budget;
   }
-  throttle_.FinishPoll(now, /*is_budget_exhausted=*/budget == 0, queues_.GetTotalCount());
   return budget == 0 ? now : next_retry_time_;
 }
 
@@ -239,6 +228,11 @@ FlowTrace Admission::TraceNewFlow(Time now, const packet::FlowKey& flow) const {
       return {.refusal = reason, .explanation = "the tenant has reached its session cap"};
     case Refusal::kBuddyUnreachable:
       return {.refusal = reason, .explanation = "no buddy is acknowledging the slice's log"};
+    case Refusal::kTableFull:
+      return {.refusal = reason,
+              .explanation =
+                  "the owner or the buddy has reached fast_path.session_capacity or "
+                  "fast_path.vm_capacity"};
     default:
       break;
   }
@@ -269,11 +263,11 @@ uint32_t Admission::GetSessionCount(TenantId tenant) const {
 
 uint32_t Admission::GetWaitingCount(TenantId tenant) const {
   // A grant that cannot be used at once would only be returned and requested again.
-  return log_.CanAdmit() ? queues_.CountFlowsAwaitingAdmission(tenant) : 0;
+  return log_.CanAdmit() && log_.HasTableRoom() ? queues_.CountFlowsAwaitingAdmission(tenant) : 0;
 }
 
 void Admission::RetryAdmission(Time now, TenantId tenant) {
-  int budget = AdmissionThrottle::kMaxBudget;
+  int budget = kRetryBudget;
   while (budget > 0 && RetryFrontPacket(now, tenant)) --budget;
 }
 

@@ -7,7 +7,6 @@
 #include "base/node_core.h"
 #include "nat/session_table.h"
 #include "quota/quota_manager.h"
-#include "slice/admission_throttle.h"
 #include "slice/emitter.h"
 #include "slice/wait_queues.h"
 
@@ -26,9 +25,9 @@ class PacketProcessor {
 };
 
 // Creates, delays or refuses the sessions of flows that are known to have none. While the buddy, a
-// grant or CPU time is lacking, first packets wait in a queue per tenant, and the queues are served
-// round-robin. A backlog leaves at twice the rate at which it arrived, because each admitted flow
-// soon sends more packets, and admitting all at once would overflow the network's queues.
+// grant or table space is lacking, first packets wait in a queue per tenant, and the queues are
+// served round-robin. A backlog leaves at twice the rate at which it arrived, because each admitted
+// flow soon sends more packets, and admitting all at once would overflow the network's queues.
 class Admission : private quota::QuotaDelegate {
  public:
   Admission(SliceContext& context, Epoch epoch, replication::Log& log, ReplicatedTable& table,
@@ -36,8 +35,6 @@ class Admission : private quota::QuotaDelegate {
 
   quota::QuotaManager& quotas() { return quotas_; }
 
-  // Whether the slice is saturated and `tenant` has its share of a short queue.
-  bool ShouldShed(TenantId tenant) const;
   // If it creates a session, `packet` waits in that session's kSessionCommit queue. The flow
   // may have a live session with nat::Session::has_ended, which it then revives.
   void AdmitPacket(Time now, const TransitPacket& packet);
@@ -106,7 +103,6 @@ class Admission : private quota::QuotaDelegate {
   Time next_retry_time_ = kNever;
   TenantId last_served_tenant_{};
   bool is_retrying_ = false;  // The packet in AdmitPacket() has had its turn in the queue.
-  AdmissionThrottle throttle_;
 };
 
 }  // namespace shardnat::slice

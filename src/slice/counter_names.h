@@ -14,6 +14,7 @@ enum class Refusal : uint8_t {
   kQuotaUnavailable,  // The tenant's ledger neither granted nor refused in time.
   kMapUnavailable,    // A newer map exists and did not arrive in time.
   kOverload,
+  kTableFull,  // The fast path's tables, on the owner or on the buddy.
   kCount,
 };
 

@@ -35,6 +35,7 @@ class FastSlice {
   // `table` was the slice's before the current one, and can still report its activity. May be null.
   void SetPreviousTable(const ReplicatedTable* table) { previous_table_ = table; }
   bool AwaitsLastReport() const { return activity_puller_ && activity_puller_->AwaitsLastReport(); }
+  void SetSoleHolderVersion(MapVersion version) { slice_writer_.SetSoleHolderVersion(version); }
   uint16_t AllocateIpId(Ipv4Address public_address, Ipv4Address remote_address) const;
 
   // For the worker.

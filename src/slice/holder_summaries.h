@@ -21,6 +21,8 @@ class HolderSummaries {
   // `flow` must be in a bucket whose home is this slice. True if there is no valid summary.
   bool MayHaveFlow(SliceId holder, const packet::FlowKey& flow) const;
 
+  bool HasHolders() const { return !holders_.empty(); }
+
   // Returns false if `bytes` are malformed.
   bool HandlePage(SliceId holder, Bytes bytes);
   // Sends the requests that are due, and returns the time of the next call.

@@ -9,10 +9,6 @@ void LookupExecutor::ContinueLookup(Time now, TransitPacket& packet) {
   } else if (packet.header.map_version > local_version) {
     // Only a hint: a host must not be able to stop admission by claiming a version.
     context_.output.RequestMap(local_version + 1);
-  } else if (admission_.ShouldShed(packet.header.tenant) && packet.view.IsInitialSyn() &&
-             packet.header.map_version == local_version) {
-    // The host has found that this slice is the home, and a lookup would be a quarter of the cost.
-    return context_.CountRefusal(packet.GetFlow(), Refusal::kOverload);
   }
 
   if (const std::optional<LookupStep> step = overflow_.PlanReferralStep(packet)) {

@@ -94,6 +94,14 @@ bool Ownership::HasCurrentMap() const {
   return context_.map && context_.map->version() >= table_.GetVersionFloor();
 }
 
+MapVersion Ownership::GetSoleHolderVersion() const {
+  const ReferralTable& referrals = table_.referrals();
+  const bool is_sole_holder = HasCurrentMap() && !holder_summaries_.HasHolders() &&
+                              referrals.GetCount() == 0 &&
+                              referrals.HasRecovered(context_.map->GetLastRemovalVersion());
+  return is_sole_holder ? context_.map->version() : 0;
+}
+
 Time Ownership::Poll(Time now, InputState input_state) {
   wait_limiter_.DiscardExpiredPackets(now);
   Time deadline = sessions_.EndDueQuarantines(now);

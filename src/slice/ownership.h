@@ -26,6 +26,9 @@ class Ownership final : private SessionObserver, private PacketProcessor {
   void HandleCommit(Time now, replication::LogIndex commit_index);
   Time Poll(Time now, InputState input_state);
 
+  // See fastpath::SliceEntry::sole_holder_version.
+  MapVersion GetSoleHolderVersion() const;
+
   PacketPath& packet_path() { return packet_path_; }
   Admission& admission() { return admission_; }
   const WaitQueues& queues() const { return queues_; }

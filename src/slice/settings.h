@@ -23,9 +23,6 @@ struct Settings {
   Duration handshake_commit_timeout = 400ms;
   // The interval between a previous holder's searches for buckets in which it has no session left.
   Duration release_scan_interval = 1s;
-  // After the worker's input has been backlogged for this long, new flows yield to established
-  // ones.
-  Duration overload_threshold = 10ms;
 
   // The memory of one slice's waiting packets. One tenant can use at most half of it.
   size_t max_waiting_bytes = 8 << 20;

@@ -100,6 +100,7 @@ void Slice::ApplyTimeoutPolicy() {
 
 Time Slice::Poll(Time now, InputState input_state) {
   last_poll_time_ = now;
+  fast_slice_.SetSoleHolderVersion(ownership_ ? ownership_->GetSoleHolderVersion() : 0);
   table_->fast_table().RecordCommitTimes(now);
   if (staging_table_) staging_table_->fast_table().RecordCommitTimes(now);
   table_->closure().EraseExpired(now);

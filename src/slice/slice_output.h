@@ -23,6 +23,9 @@ class SliceOutput {
   // See store::MayHaveLostFlows(). A closure lasts only while this is true.
   virtual bool MayHaveLostFlows() const { return true; }
 
+  // For a packet that opens `flow` and has no credit yet. Counts a refusal if it returns false.
+  virtual bool TryTakeCredit(const packet::FlowKey& /*flow*/) { return true; }
+
   // The slice has counted a refused packet of `flow`.
   virtual void ReportRefusal(const packet::FlowKey& /*flow*/) {}
 

@@ -202,55 +202,6 @@ TEST_F(SliceTest, FloodLeavesQueueSpaceAndTurnsForAnotherTenant) {
   EXPECT_LT(owner_.slice.GetSessionCount(), waiting_count);
 }
 
-TEST_F(SliceTest, OverloadShedsNewFlowsAndServesEstablishedOnes) {
-  EstablishFlow();
-  owner_.slice.Poll(owner_.now, InputState::kBacklogged);
-  owner_.now += 100ms;
-  owner_.slice.Poll(owner_.now, InputState::kBacklogged);
-  SendSyns(30'000);
-  owner_.ReceiveFromVm(MakeSegment(kAck));
-  EXPECT_EQ(owner_.egress.size(), 2);
-  EXPECT_EQ(owner_.slice.GetSessionCount(), 1);
-  owner_.now += 100ms;
-  EXPECT_GT(owner_.GetRefusalCount(Refusal::kOverload), 0);
-}
-
-TEST_F(SliceTest, SustainedFloodWaitsInAShortQueueAndLogsNoRefusals) {
-  constexpr int kPollCount = 500;
-  constexpr int kSynsPerPoll = 100;
-  constexpr size_t kShortQueueLength = 1000;
-  uint16_t port = 0;
-  for (int poll = 0; poll < kPollCount; ++poll) {
-    for (int count = 0; count < kSynsPerPoll; ++count) {
-      owner_.ReceiveFromVm(MakeSegment(kSyn, ++port));
-    }
-    owner_.now += 2ms;
-    owner_.slice.Poll(owner_.now, poll < 10 ? InputState::kBacklogged : InputState::kDrained);
-    owner_.log.commit_index = owner_.log.last_index;
-    owner_.slice.HandleCommit(owner_.now, owner_.log.commit_index);
-    if (poll == 100) {  // So far it could be a burst.
-      EXPECT_EQ(owner_.GetRefusalCount(Refusal::kOverload), 0);
-      EXPECT_GT(owner_.slice.GetStatus().waiting_packet_count, kShortQueueLength);
-    }
-  }
-  const SliceStatus status = owner_.slice.GetStatus();
-  EXPECT_LT(status.waiting_packet_count, kShortQueueLength);
-  EXPECT_GT(status.session_count, 60 * kPollCount);
-  EXPECT_LT(owner_.log.GetCommitIndex(), status.session_count * 11 / 10);  // With checkpoints.
-
-  owner_.ReceiveFromVm(MakeSegment(kSyn), kOtherTenant);
-  owner_.slice.Poll(owner_.now, InputState::kBacklogged);
-  EXPECT_EQ(owner_.slice.GetTenantStatus(kOtherTenant.tenant).ports.bound_count, 1);
-
-  owner_.RunFor(500ms);
-  EXPECT_EQ(owner_.GetRefusalCount(Refusal::kOverload),
-            port - status.session_count - status.waiting_packet_count);
-  owner_.RunFor();
-  const uint32_t session_count = owner_.slice.GetSessionCount();
-  owner_.ReceiveFromVm(MakeSegment(kSyn, ++port));
-  EXPECT_EQ(owner_.slice.GetSessionCount(), session_count + 1);
-}
-
 TEST_F(SliceTest, RefusalAtTheCapIsAnsweredAttributedAndTraced) {
   EstablishFlow();
   TenantTable tenants;

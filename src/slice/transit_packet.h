@@ -21,6 +21,7 @@ struct PacketHeader {
   uint8_t hop_count = 0;  // The number of slices that have passed the packet on.
   tunnel::TransitHistory history{};
   tunnel::PacketMarks marks{};
+  bool has_credit = false;  // From this worker's fast path. See fastpath::AdmissionCredits.
 };
 
 // A valid, untranslated packet in writable memory.

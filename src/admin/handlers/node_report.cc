@@ -19,6 +19,8 @@ namespace {
 
 using nlohmann::json;
 
+constexpr Duration kMinLastingOverload = 3s;
+
 json ToMessageOrNull(const absl::Status& status) {
   return status.ok() ? json() : json(std::string(status.message()));
 }
@@ -83,6 +85,7 @@ absl::StatusOr<json> AddCommonFields(Node& node, const Status& status, json repo
 void AddWorkerStatus(const shard::ShardStatus& worker, shard::ShardStatus& total) {
   total.map_version = std::min(total.map_version, worker.map_version);
   total.has_healthy_router &= worker.has_healthy_router;
+  total.overload_duration = std::max(total.overload_duration, worker.overload_duration);
   AddCounters(worker.refusals, total.refusals);
   AddCounters(worker.counters, total.counters);
   AddCounters(worker.links.counters, total.counters);
@@ -181,6 +184,7 @@ absl::StatusOr<json> BuildReport(server::ShardServer& node) {
        {"bgp_fabric", uses_bgp_fabric},
        {"route_propagation_s",
         uses_bgp_fabric ? ToSeconds(node.GetConfig().core.replication.relay_period) : 0.0},
+       {"overloaded", status.overload_duration >= kMinLastingOverload},
        {"has_uplink", has_uplink},
        {"has_lossy_uplink", has_uplink && !status.uplink.ok()},
        {"uplink_problem", ToMessageOrNull(status.uplink)},

@@ -46,6 +46,12 @@ absl::StatusOr<OwnedSlices> SelectOwnedSlices(server::ShardServer& node, const j
 // Each replica counts the refusals of its own time as the owner, so every role is included.
 absl::Status AddRefusals(server::ShardServer& node, std::map<TenantId, TenantTotals>& totals) {
   for (int index = 0; index < node.GetWorkerCount(); ++index) {
+    shard::CreditIssuer::RefusalCounts counts;
+    RETURN_IF_ERROR(node.RunOnWorker(
+        index, [&](shard::ShardWorker& worker, Time) { counts = worker.GetOverloadRefusals(); }));
+    for (const auto& [tenant, count] : counts) {
+      totals[tenant].refused[std::string(GetName(slice::Refusal::kOverload))] += count;
+    }
     std::vector<SliceId> ids;
     RETURN_IF_ERROR(node.RunOnWorker(index, [&](shard::ShardWorker& worker, Time) {
       for (const auto& [id, hosted] : worker.GetSlices()) ids.push_back(id);

@@ -24,12 +24,14 @@ SHARDNAT_BPF_ARRAY(sessions, fastpath::Session);
 SHARDNAT_BPF_ARRAY(vms, fastpath::VmEntry);
 SHARDNAT_BPF_ARRAY(buckets, fastpath::Bucket);
 SHARDNAT_BPF_ARRAY(cpus, fastpath::CpuEntry);
+SHARDNAT_BPF_ARRAY(admissions, fastpath::AdmissionEntry);
 SHARDNAT_BPF_ARRAY(listener, fastpath::Listener);
 SHARDNAT_BPF_MAP(token_buckets, BPF_MAP_TYPE_LRU_HASH, sizeof(fastpath::Account), sizeof(uint64_t),
                  0);
 SHARDNAT_BPF_MAP(next_hops, BPF_MAP_TYPE_HASH, sizeof(shardnat::Ipv4Address),
                  sizeof(shardnat::bpf::NextHop), 0);
 SHARDNAT_BPF_ARRAY(wakeup_states, shardnat::bpf::WakeupState);
+// These two have an entry for each worker, and then one for each worker's first packets.
 SHARDNAT_BPF_WORKER_QUEUES(worker_queues);
 SHARDNAT_BPF_ARRAY(queue_shares, shardnat::bpf::QueueShares);
 SHARDNAT_BPF_MAP(frame_states, BPF_MAP_TYPE_PERCPU_ARRAY, sizeof(uint32_t), sizeof(FrameState), 0);
@@ -51,6 +53,7 @@ struct KernelMemory {
     if constexpr (std::is_same_v<Entry, VmEntry>) map = &vms;
     if constexpr (std::is_same_v<Entry, Bucket>) map = &buckets;
     if constexpr (std::is_same_v<Entry, CpuEntry>) map = &cpus;
+    if constexpr (std::is_same_v<Entry, AdmissionEntry>) map = &admissions;
     return bpf::FindValue<Entry>(map, index);
   }
 
@@ -80,6 +83,10 @@ class FrameFinisher {
   int FinishFrame(CpuEntry& cpu) {
     if (verdict_.has_event) ReportEvent();
     const int action = ApplyVerdict();
+    if (verdict_.outcome == Counter::kRefusedWithoutCredit) {
+      KernelMemory memory;
+      verdict_.outcome = RefuseFirstPacket(memory, verdict_);
+    }
     CountDatagram(shard_, cpu, verdict_.hop, is_left_to_worker_);
     CountOutcome(cpu, verdict_.outcome);
     UnpinSession(cpu);
@@ -158,10 +165,12 @@ class FrameFinisher {
                                    .type = type,
                                    .account = verdict_.sender.GetQueueAccount()};
     is_left_to_worker_ = true;
-    if (!bpf::TryQueueFrame({&worker_queues, &queue_shares}, verdict_.worker_index, header, frame_,
-                            offset,
+    const uint32_t queue_index =
+        verdict_.worker_index + (verdict_.has_credit ? shard_.settings.worker_count : 0);
+    if (!bpf::TryQueueFrame({&worker_queues, &queue_shares}, queue_index, header, frame_, offset,
                             SelectWakeup(verdict_.hop.type != tunnel::Type::kHostMessage))) {
-      verdict_.outcome = Counter::kWorkerQueueFull;
+      verdict_.outcome =
+          verdict_.has_credit ? Counter::kRefusedWithoutCredit : Counter::kWorkerQueueFull;
     }
     return XDP_DROP;
   }

@@ -58,6 +58,12 @@ class EquivalenceTest : public os::NetworkNamespaceFixture,
     kernel_.emplace(*std::move(path));
     workers_[0].emplace(kernel_->tables(), 0);
     workers_[1].emplace(native_tables_, 0);
+    for (const TableSet& tables : {kernel_->tables(), native_tables_}) {
+      AdmissionCredits& credits = tables.GetEntry<AdmissionEntry>(0)->credits;
+      credits.SetLimit(0);
+      while (credits.TryTakeCredit(GetFlow(0).binding.tenant)) {
+      }
+    }
   }
 
   bool DrawChance(uint64_t denominator) { return random_.DrawBelow(denominator) == 0; }
@@ -234,7 +240,9 @@ class EquivalenceTest : public os::NetworkNamespaceFixture,
            input.bytes});
     }
     std::vector<Record> records;
-    kernel_->GetQueue(0).ReadRecords(10, [&](const bpf::RecordHeader& header, Bytes body) {
+    bpf::WorkerQueue& queue =
+        verdict.has_credit ? kernel_->GetFirstPacketQueue(0) : kernel_->GetQueue(0);
+    queue.ReadRecords(10, [&](const bpf::RecordHeader& header, Bytes body) {
       records.push_back({header.type, CopyBytes(body)});
     });
     EXPECT_EQ(records, expected);
@@ -266,6 +274,7 @@ class EquivalenceTest : public os::NetworkNamespaceFixture,
     ExpectFrame(result, input, output, verdict);
     ExpectRecords(input, verdict);
     ExpectEqualTables<Session>();
+    if (verdict.outcome == Counter::kRefusedWithoutCredit) ExpectEqualTables<AdmissionEntry>();
   }
 
   const Config config_{.session_capacity = kFlowCount,
@@ -299,7 +308,7 @@ TEST_P(EquivalenceTest, KernelAndWorkerProduceTheSameBytesAndSessionState) {
        {Counter::kOutboundTranslated, Counter::kInboundTranslated, Counter::kPassedToWorker,
         Counter::kPassedToKernel, Counter::kProbeAnswered, Counter::kMalformedDatagram,
         Counter::kUnauthenticDatagram, Counter::kStaleDatagram, Counter::kUnsupportedPacket,
-        Counter::kUnsolicitedPacket}) {
+        Counter::kUnsolicitedPacket, Counter::kRefusedWithoutCredit}) {
     EXPECT_GT(kernel_->tables().ReadCounter(outcome), 0) << GetName(outcome);
   }
 }

@@ -29,6 +29,8 @@ template <>
 constexpr const char* kMapName<Bucket> = "buckets";
 template <>
 constexpr const char* kMapName<CpuEntry> = "cpus";
+template <>
+constexpr const char* kMapName<AdmissionEntry> = "admissions";
 
 }  // namespace
 
@@ -36,7 +38,7 @@ absl::StatusOr<KernelFastPath> KernelFastPath::Load(const Config& config, const 
                                                     uint32_t queue_byte_count, Random& random) {
   const uint32_t cpu_count = bpf::GetPossibleCpuCount();
   KernelFastPath path;
-  for (uint32_t index = 0; index < config.worker_count; ++index) {
+  for (uint32_t index = 0; index < 2 * config.worker_count; ++index) {
     ASSIGN_OR_RETURN(path.queues_.emplace_back(), bpf::WorkerQueue::Create(queue_byte_count));
   }
   ASSIGN_OR_RETURN(path.object_, bpf::Object::Open(bpf::GetShardProgram()));
@@ -46,8 +48,8 @@ absl::StatusOr<KernelFastPath> KernelFastPath::Load(const Config& config, const 
   });
   object.SetEntryCount("token_buckets", kMaxAccountCount);
   object.SetEntryCount("next_hops", kMaxNextHopCount);
-  object.SetEntryCount("worker_queues", config.worker_count);
-  object.SetEntryCount("queue_shares", config.worker_count);
+  object.SetEntryCount("worker_queues", path.queues_.size());
+  object.SetEntryCount("queue_shares", path.queues_.size());
   object.SetEntryCount("wakeup_states", config.worker_count);
   object.SetInnerMapTemplate("worker_queues", path.queues_.front()->GetDescriptor());
   RETURN_IF_ERROR(object.Load());
@@ -75,7 +77,7 @@ absl::Status KernelFastPath::ConnectQueues() const {
     RETURN_IF_ERROR(
         os::CheckSystemCall(bpf_map_update_elem(object_->GetMapDescriptor("worker_queues"), &index,
                                                 &descriptor, BPF_ANY),
-                            "cannot give the queue of worker {} to the XDP program", index));
+                            "cannot give queue {} to the XDP program", index));
   }
   return absl::OkStatus();
 }

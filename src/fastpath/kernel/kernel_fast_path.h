@@ -16,7 +16,7 @@ namespace shardnat::fastpath {
 // process has ended, until its leases end or another program replaces it.
 class KernelFastPath {
  public:
-  // `config` must be valid. Each worker gets a queue of `queue_byte_count`, a power of two.
+  // `config` must be valid. Each worker gets two queues of `queue_byte_count`, a power of two.
   static absl::StatusOr<KernelFastPath> Load(const Config& config, const Listener& listener,
                                              uint32_t queue_byte_count, Random& random);
 
@@ -24,6 +24,10 @@ class KernelFastPath {
   const TableSet& tables() const { return tables_; }
   // Its events are SegmentEvents.
   bpf::WorkerQueue& GetQueue(uint32_t worker_index) const { return *queues_[worker_index]; }
+  // Has the datagrams with Verdict::has_credit.
+  bpf::WorkerQueue& GetFirstPacketQueue(uint32_t worker_index) const {
+    return *queues_[tables_.settings().worker_count + worker_index];
+  }
   // A hash map from an Ipv4Address to a bpf::NextHop, for each host and bpf::kInternetDestination.
   int GetNextHopMapDescriptor() const { return object_->GetMapDescriptor("next_hops"); }
   bpf::WakeupState& GetWakeupState(uint32_t worker_index) const {

@@ -1,0 +1,106 @@
+// First packets beyond a worker's capacity are refused, and cost nothing else.
+
+#include "sim/scenarios/scenario.h"
+
+namespace shardnat::sim {
+namespace {
+
+using packet::Protocol;
+
+constexpr SliceId kSlice{0};
+constexpr Duration kIterationDuration = 10ms;
+constexpr int kCapacityPerIteration = 32;  // See CreditIssuer.
+constexpr int kQuietTenant = 3;
+
+class OverloadTest : public testing::TestWithParam<Protocol> {
+ protected:
+  OverloadTest() {
+    sim_.RunFor(1s);
+    for (int tenant = 1; tenant <= kQuietTenant; ++tenant) {
+      specs_[tenant] = sim_.PlaceOnSlice({sim_.GetVm(tenant), GetParam()}, kSlice);
+      sim_.ConnectFlow(specs_[tenant]);
+    }
+    sim_.cluster().GetWorker(owner_).SetIterationDuration(kIterationDuration);
+  }
+
+  // In each iteration, tenants 1 and 2 open three times the capacity, and the quiet tenant one
+  // flow.
+  void RunFlood(
+      Duration duration, const std::function<void()>& send_other_packets = [] {}) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += kIterationDuration) {
+      for (int count = 0; count < 3 * kCapacityPerIteration; ++count) {
+        sim_.traffic().OpenFlow(specs_[count % 4 == 0 ? 2 : 1]);
+      }
+      sim_.traffic().OpenFlow(specs_[kQuietTenant]);
+      send_other_packets();
+      sim_.RunFor(kIterationDuration);
+    }
+  }
+
+  int CountFlows(int tenant, bool is_admitted, Time start_time = Time::min()) {
+    return std::ranges::count_if(sim_.traffic().flows(), [&](const Flow& flow) {
+      return flow.vm == specs_[tenant].vm.id && flow.start_time >= start_time &&
+             flow.public_endpoint.has_value() == is_admitted;
+    });
+  }
+  shard::ShardWorker& GetOwnerCore() { return sim_.cluster().GetCore<shard::ShardWorker>(owner_); }
+  Duration GetOverloadDuration() {
+    return GetOwnerCore().GetStatus(sim_.cluster().GetWorker(owner_).ReadClock()).overload_duration;
+  }
+
+  Scenario sim_{{.shard_count = 3, .tenant_count = kQuietTenant}};
+  const Node owner_ = sim_.GetOwner(kSlice);
+  std::map<int, FlowSpec> specs_;  // By tenant.
+};
+
+TEST_P(OverloadTest, TenantsShareTheCapacityAndTheExcessIsCountedExactly) {
+  const Epoch epoch = sim_.GetSlice(kSlice).epoch;
+  RunFlood(1500ms);
+  const Time sustained_start_time = sim_.now();
+  RunFlood(1s);
+  EXPECT_GT(GetOverloadDuration(), 1500ms);
+  sim_.RunFor(1500ms);
+
+  EXPECT_EQ(GetOverloadDuration(), 0s);
+  EXPECT_EQ(sim_.GetSlice(kSlice).epoch, epoch);
+  EXPECT_EQ(CountFlows(kQuietTenant, /*is_admitted=*/false), 0);
+  // Tenant 1 offers three times as many flows as tenant 2.
+  const int fair_share = (kCapacityPerIteration - 1) * (1s / kIterationDuration) / 2;
+  auto refusal_counts = GetOwnerCore().GetOverloadRefusals();
+  for (const int tenant : {1, 2}) {
+    EXPECT_NEAR(CountFlows(tenant, /*is_admitted=*/true, sustained_start_time), fair_share,
+                fair_share / 5);
+    EXPECT_EQ(refusal_counts[specs_[tenant].vm.tenant], CountFlows(tenant, /*is_admitted=*/false));
+  }
+  EXPECT_EQ(sim_.cluster().GetCounter(kAllShards, "shard.refused.overload"),
+            CountFlows(1, /*is_admitted=*/false) + CountFlows(2, /*is_admitted=*/false));
+}
+
+TEST_P(OverloadTest, AdmittedFlowsOfAFloodingTenantNeedNoCredit) {
+  FlowSpec unanswered = specs_[1];
+  unanswered.protocol = Protocol::kTcp;
+  unanswered.is_server_silent = true;
+  const Flow& connect = sim_.traffic().OpenFlow(unanswered);
+  const Flow& ping = sim_.ConnectFlow(sim_.PlaceOnSlice({sim_.GetVm(1), Protocol::kIcmp}, kSlice));
+  RunFlood(1s, [&] {
+    for (const Flow* flow : {&connect, &ping}) sim_.traffic().SendPacket(*flow, Side::kVm);
+  });
+  sim_.RunFor(3 * kIterationDuration);
+
+  ASSERT_GT(sim_.cluster().GetCounter(kAllShards, "shard.refused.overload"), 0);
+  EXPECT_EQ(connect.undelivered_count, 0);
+  EXPECT_EQ(ping.undelivered_count, 0);
+}
+
+TEST_P(OverloadTest, ShortBurstLosesNoPacket) {
+  RunFlood(60ms);
+  sim_.RunFor(1s);
+  for (const int tenant : {1, 2, kQuietTenant})
+    EXPECT_EQ(CountFlows(tenant, /*is_admitted=*/false), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Protocols, OverloadTest,
+                         testing::Values(Protocol::kTcp, Protocol::kUdp, Protocol::kIcmp));
+
+}  // namespace
+}  // namespace shardnat::sim

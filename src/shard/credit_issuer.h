@@ -1,0 +1,63 @@
+#pragma once
+
+#include <deque>
+
+#include "absl/container/flat_hash_map.h"
+#include "absl/functional/function_ref.h"
+#include "base/node_core.h"
+#include "fastpath/admission_credits.h"
+
+namespace shardnat::shard {
+
+// The worker's end of its fastpath::AdmissionCredits. Each iteration reads first packets last, and
+// only a few unless all other input is drained. The rate at which they leave their queue is
+// therefore what the other work leaves, and the worker issues the credits that it can redeem at
+// that rate within a fixed time. See journal/admission-credits.md.
+class CreditIssuer {
+ public:
+  using RefusalCounts = absl::flat_hash_map<TenantId, uint64_t>;
+  // Passes up to `max_count` queued first packets to RedeemCredit(), and returns their number.
+  using Reader = absl::FunctionRef<size_t(size_t max_count)>;
+
+  // `entry` must outlive the object.
+  explicit CreditIssuer(fastpath::AdmissionEntry& entry) : entry_(entry) {}
+
+  // Call it once in each iteration, after the other input. Returns whether first packets remain.
+  bool ReadBatch(Time now, InputState input_state, Reader read);
+  // For a packet from the queue. Returns false, and counts a refusal, if `wait_time` has left it
+  // too little time for a commit.
+  bool RedeemCredit(TenantId tenant, Duration wait_time);
+  // For a packet that only the worker could recognize as a first packet. It is processed at once,
+  // but holds its credit until a batch has room for it. Counts a refusal if it returns false.
+  bool TryBorrowCredit(TenantId tenant);
+
+  // Collects the fast path's refusals if that is due.
+  void Poll(Time now);
+  const RefusalCounts& refusal_counts() const { return refusal_counts_; }
+  uint64_t total_refusal_count() const { return total_refusal_count_; }
+  // For how long there have been refusals with no break of a second, or 0.
+  Duration GetOverloadDuration(Time now) const;
+
+ private:
+  // Returns how many it has repaid.
+  size_t RepayCredits(size_t max_count);
+  void UpdateLimit(Time now, size_t batch_size);
+  void CountRefusals(TenantId tenant, uint64_t count);
+
+  fastpath::AdmissionEntry& entry_;
+  std::deque<TenantId> borrowers_;  // One element for each borrowed credit.
+
+  Time backlog_start_time_ = kNever;  // Every batch since then has been full.
+  // The batches of the backlog since `sample_start_time_` have had `sample_count_` packets.
+  Time sample_start_time_;
+  size_t sample_count_ = 0;
+
+  RefusalCounts refusal_counts_;
+  uint64_t total_refusal_count_ = 0;
+  uint64_t polled_refusal_count_ = 0;
+  Time next_collection_time_ = Time::min();
+  Time overload_start_time_;
+  Time overload_end_time_ = Time::min();
+};
+
+}  // namespace shardnat::shard
