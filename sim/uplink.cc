@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "shard/shard_worker.h"
+#include "shard/measurement_requests.h"
 #include "shard/uplink_monitor.h"
 
 namespace shardnat::sim {
@@ -20,10 +20,23 @@ struct ProbeTask {
 
   void SendProbe() {
     const Node node = workers.front()->node();
-    const bool is_lost =
-        network.IsLostAtBorder(node, kUpstream) || network.IsLostAtBorder(kUpstream, node);
-    if (!monitor.RecordProbe(is_lost ? absl::UnavailableError("no reply") : absl::OkStatus()))
-      return;
+    const auto is_answered = [&] {
+      return !network.IsLostAtBorder(node, kUpstream) && !network.IsLostAtBorder(kUpstream, node);
+    };
+    const absl::Status result =
+        is_answered() ? absl::OkStatus() : absl::UnavailableError("no reply");
+    shard::ExtraPings extra_pings{.sent_count = monitor.GetExtraPingCount()};
+    for (int count = 0; count < extra_pings.sent_count; ++count) {
+      extra_pings.answered_count += is_answered() ? 1 : 0;
+    }
+    const bool has_changed = monitor.RecordProbe(result, absl::OkStatus(), extra_pings);
+    if (std::exchange(is_measurement_requested, false)) monitor.StartMeasurement();
+    for (const auto& worker : workers) {
+      is_measurement_requested |=
+          !worker->IsPaused() &&
+          IsUplinkMeasurementRequested(dynamic_cast<shard::ShardWorker&>(*worker->core()));
+    }
+    if (!has_changed) return;
     for (const auto& worker : workers) {
       worker->QueueInput([&worker, monitor = monitor](Time) {
         dynamic_cast<shard::ShardWorker&>(*worker->core()).HandleUplinkChange(monitor);
@@ -36,6 +49,7 @@ struct ProbeTask {
   std::span<const std::unique_ptr<Worker>> workers;
   uint64_t run_number = workers.front()->run_number();
   UplinkMonitor monitor;
+  bool is_measurement_requested = false;  // As in a server, it takes effect a probe later.
 };
 
 }  // namespace

@@ -75,47 +75,14 @@ class IgnoredPingsTest : public testing::TestWithParam<double> {
     sim_.network().ImpairMessages({{kUpstream}, {kAllShards}}, {.loss_probability = GetParam()});
   }
 
-  // Counts the changes of slice records in 20 s. Expects that they follow a false report of a
-  // silent uplink, and only remove that shard from its slices and return it.
-  int CountChangesAfterFalseSilence() {
-    const store::ClusterStatePointer state = sim_.store().state();
-    const Time end_time = sim_.now() + 20s;
-    std::optional<ShardId> silent_shard;
-    for (; !silent_shard && sim_.now() < end_time && !HasFailure(); sim_.RunFor(kPacketInterval)) {
-      for (const auto& [id, record] : state->slices) {
-        EXPECT_EQ(sim_.store().state()->slices.Find(id)->generation, record.generation);
-        const auto& worker = sim_.cluster().GetCore<shard::ShardWorker>(sim_.GetOwner(id));
-        if (absl::IsUnavailable(worker.GetStatus(sim_.now()).uplink))
-          silent_shard = record.owner.shard;
-      }
-    }
-    sim_.RunFor(end_time - sim_.now());
-    int change_count = 0;
-    for (const auto& [id, record] : state->slices) {
-      const bool has_silent_replica =
-          silent_shard == record.owner.shard || silent_shard == record.buddy.value().shard;
-      const int count = sim_.store().state()->slices.Find(id)->generation - record.generation;
-      EXPECT_LE(count, has_silent_replica ? 2 : 0);
-      EXPECT_EQ(sim_.GetOwner(id), Node::Shard(record.owner.shard));
-      EXPECT_EQ(sim_.GetBuddy(id), Node::Shard(record.buddy.value().shard));
-      change_count += count;
-    }
-    return change_count;
-  }
-
   Scenario sim_;
 };
 
 INSTANTIATE_TEST_SUITE_P(Fractions, IgnoredPingsTest, testing::Values(0.15, 0.25, 0.35, 0.5));
 
 TEST_P(IgnoredPingsTest, MoveNoSlice) {
-  // A known issue: at this fraction the first losses are often five in a row, like an outage.
-  if (GetParam() >= 0.5) {
-    const int change_count = CountChangesAfterFalseSilence();
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(change_count, 0), "change_count");
-  }
   const store::ClusterStatePointer state = sim_.store().state();
-  sim_.RunFor(120s);
+  sim_.RunFor(140s);
   for (const auto& [id, record] : state->slices) {
     EXPECT_EQ(sim_.store().state()->slices.Find(id)->generation, record.generation);
   }

@@ -63,7 +63,7 @@ int PingSocket::Connect() const {
   return ConnectSocket(socket_.Get(), address);
 }
 
-absl::Status PingSocket::SendRequest(size_t min_packet_size) {
+absl::Status PingSocket::SendRequests(size_t min_packet_size, int count) {
   // A socket keeps its first source address, even after the machine has lost that.
   if (std::exchange(awaits_reply_, true)) {
     ASSIGN_OR_RETURN(socket_, CreateSocket(destination_));
@@ -71,18 +71,21 @@ absl::Status PingSocket::SendRequest(size_t min_packet_size) {
   const size_t header_size = IsIpv4(destination_) ? packet::ipv4::kMinHeaderSize : sizeof(ip6_hdr);
   std::vector<uint8_t> message(std::max(min_packet_size, header_size + kMessageSize) - header_size);
   message[0] = IsIpv4(destination_) ? icmp::kEchoRequest : ICMP6_ECHO_REQUEST;
-  Store32(&message[icmp::kIdentifierOffset], token_ << 16 | ++sequence_);
   StoreUnaligned(&message[icmp::kHeaderSize], token_);
-  // The kernel replaces the checksum of an ICMPv6 message.
-  Store16(&message[icmp::kChecksumOffset], packet::ComputeChecksum(message));
   const std::string name = FormatGateway(destination_);
   int64_t result = Connect();
-  if (result == 0) result = send(socket_.Get(), message.data(), message.size(), 0);
+  for (int index = 0; index < count && result >= 0; ++index) {
+    Store32(&message[icmp::kIdentifierOffset], token_ << 16 | ++sequence_);
+    // The kernel replaces the checksum of an ICMPv6 message.
+    Store16(&message[icmp::kChecksumOffset], 0);
+    Store16(&message[icmp::kChecksumOffset], packet::ComputeChecksum(message));
+    result = send(socket_.Get(), message.data(), message.size(), 0);
+  }
   return os::CheckSystemCall(result, "cannot send an ICMP echo request to {}", name);
 }
 
-bool PingSocket::ReadReplies(int request_count) {
-  bool has_reply = false;
+int PingSocket::ReadReplies(int request_count) {
+  int reply_count = 0;
   for (int count = 0; count < kMaxReadCount; ++count) {
     std::array<uint8_t, packet::ipv4::kMaxHeaderSize + kMessageSize> bytes{};
     // Any other error reports an ICMP error about an earlier request.
@@ -91,13 +94,13 @@ bool PingSocket::ReadReplies(int request_count) {
     const bool is_ipv4 = IsIpv4(destination_);
     const uint8_t* message =
         bytes.data() + (is_ipv4 ? packet::ipv4::GetHeaderSize(bytes.data()) : 0);
-    has_reply |= message[0] == (is_ipv4 ? icmp::kEchoReply : ICMP6_ECHO_REPLY) &&
-                 LoadUnaligned<uint64_t>(message + icmp::kHeaderSize) == token_ &&
-                 static_cast<uint16_t>(sequence_ - Load32(message + icmp::kIdentifierOffset)) <
-                     request_count;
+    reply_count += message[0] == (is_ipv4 ? icmp::kEchoReply : ICMP6_ECHO_REPLY) &&
+                   LoadUnaligned<uint64_t>(message + icmp::kHeaderSize) == token_ &&
+                   static_cast<uint16_t>(sequence_ - Load32(message + icmp::kIdentifierOffset)) <
+                       request_count;
   }
-  awaits_reply_ &= !has_reply;
-  return has_reply;
+  awaits_reply_ &= reply_count == 0;
+  return reply_count;
 }
 
 }  // namespace shardnat::io

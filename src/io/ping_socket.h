@@ -16,11 +16,10 @@ class PingSocket {
   // `token` is the requests' payload. Needs CAP_NET_RAW.
   static absl::StatusOr<PingSocket> Open(const Gateway& destination, uint64_t token);
 
-  // Pads the IP packet to `min_packet_size`. Fails if it exceeds the interface's MTU.
-  absl::Status SendRequest(size_t min_packet_size);
-  // Empties the socket, and returns whether it had a reply to one of the last `request_count`
-  // requests.
-  bool ReadReplies(int request_count);
+  // Pads each IP packet to `min_packet_size`. Fails if that exceeds the interface's MTU.
+  absl::Status SendRequests(size_t min_packet_size, int count);
+  // Empties the socket, and returns how many replies it had to the last `request_count` requests.
+  int ReadReplies(int request_count);
 
  private:
   PingSocket(os::FileDescriptor socket, const Gateway& destination, uint64_t token)

@@ -172,6 +172,15 @@ bool Replica::MayHoldLastCopy() const {
          GetEligibility(state, context_.self.shard) > Eligibility::kEvacuating;
 }
 
+bool Replica::IsUplinkMeasurementRequested() const {
+  const store::SliceRecord& record = GetRecord();
+  if (!record.buddy || (record.owner != context_.self && record.buddy != context_.self))
+    return false;
+  const ShardId peer = (record.owner == context_.self ? *record.buddy : record.owner).shard;
+  const PeerLink link = context_.environment.GetPeerLink(record.id, peer);
+  return link.is_up && link.uplink.HasFlag(UplinkReport::kRequestsMeasurementFlag);
+}
+
 ReplicaStatus Replica::GetStatus(Time now) const {
   ReplicaStatus status{.record = GetRecord(),
                        .role = GetRole(),

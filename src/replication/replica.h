@@ -84,6 +84,8 @@ class Replica {
   // Whether the replica has no table and no task. Implies !NeedsReplica(GetRecord(), self).
   bool CanBeDestroyed(Time now) const;
   ReplicaStatus GetStatus(Time now) const;
+  // Whether the slice's other replica has UplinkReport::kRequestsMeasurementFlag.
+  bool IsUplinkMeasurementRequested() const;
 
  private:
   void Handle(Time now, store::ReplicaId sender, const Offer& offer);

@@ -2,8 +2,27 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <cstdlib>
 
 namespace shardnat::replication {
+
+struct PingCounts {
+  bool operator==(const PingCounts&) const = default;
+
+  // Whether these have more losses than chance could explain if both paths were alike.
+  // `max_difference` more losses always suffice.
+  bool ExceedLossesOf(const PingCounts& other, int max_difference = UINT8_MAX) const {
+    constexpr int kFactor = 3;
+    constexpr int kMargin = 12;
+    const int threshold =
+        std::min(kFactor * other.loss_count + kMargin, other.loss_count + max_difference);
+    return other.ping_count > 0 &&
+           loss_count * other.ping_count >= threshold * std::max(ping_count, other.ping_count);
+  }
+
+  uint8_t ping_count = 0;
+  uint8_t loss_count = 0;
+};
 
 // What a shard publishes to the others about its uplink. Shards that share a fault cross any fixed
 // threshold at different times, so a replica loses its role only by a comparison of two reports.
@@ -13,19 +32,25 @@ struct UplinkReport {
   static constexpr uint8_t kSilentFlag = 2;
   static constexpr uint8_t kNoBgpSessionFlag = 4;
   static constexpr uint8_t kRecentBgpChangeFlag = 8;  // The session has just started or ended.
+  // The shard has lost a ping, and asks the other replicas to measure their uplinks as it does.
+  static constexpr uint8_t kRequestsMeasurementFlag = 16;
+  static constexpr uint8_t kNoMeasurement = UINT8_MAX;
 
   bool operator==(const UplinkReport&) const = default;
   bool HasFlag(uint8_t flag) const { return (flags & flag) != 0; }
 
   // Whether this uplink is lossy, and loses more than chance could explain if both were alike.
   bool IsLossierThan(const UplinkReport& other) const {
-    constexpr int kFactor = 3;
-    constexpr int kMargin = 8;
-    constexpr int kMaxDifference = 32;  // At least four standard deviations, for 128 probes each.
-    const int threshold =
-        std::min(kFactor * other.loss_count + kMargin, other.loss_count + kMaxDifference);
+    constexpr int kMaxLossDifference = 40;  // At least 5 standard deviations, for 128 probes each.
+    constexpr int kMaxAgeDifference = 10;
+    // An earlier measurement says nothing about a loss that has just begun for all shards.
+    const bool has_measured_together =
+        std::max(measurement_age, other.measurement_age) != kNoMeasurement &&
+        std::abs(measurement_age - other.measurement_age) <= kMaxAgeDifference;
     return HasFlag(kLossyFlag) &&
-           loss_count * other.probe_count >= threshold * std::max(probe_count, other.probe_count);
+           (PingCounts{probe_count, loss_count}.ExceedLossesOf(
+                {other.probe_count, other.loss_count}, kMaxLossDifference) ||
+            (has_measured_together && measurement.ExceedLossesOf(other.measurement)));
   }
   // Whether this uplink lacks only a BGP session, and may be about to become like `other`.
   bool MayShareBgpOutageWith(const UplinkReport& other) const {
@@ -33,8 +58,10 @@ struct UplinkReport {
            (HasFlag(kRecentBgpChangeFlag) || other.HasFlag(kRecentBgpChangeFlag));
   }
 
-  uint8_t probe_count = 0;  // The recent probes, of which `loss_count` failed.
+  uint8_t probe_count = 0;  // The recent probes, of which `loss_count` lost their first ping.
   uint8_t loss_count = 0;
+  PingCounts measurement{};                  // The extra pings of the last measurement.
+  uint8_t measurement_age = kNoMeasurement;  // In probes, since its start.
   uint8_t flags = 0;
 };
 

@@ -49,12 +49,13 @@ absl::Status RouterServer::StartRouter() {
 }
 
 absl::Status RouterServer::StartUplinkProbes() {
-  const auto handle_result = [this](const absl::Status& result) {
+  const auto handle_result = [this](const absl::Status& result, shard::ExtraPings) {
     const bool is_answered = result.ok() || absl::IsDataLoss(result);  // By any gateway.
     failed_probe_count_ = is_answered ? 0 : failed_probe_count_ + 1;
     RunOnWorker(0, [&](fabric::Router& core, Time now) {
       core.RecordUplinkProbe(now, is_answered);
     }).IgnoreError();  // The worker is stalled.
+    return 0;
   };
   // The thread inherits the namespace.
   return os::RunInNetworkNamespace(GetConfig().uplink.network_namespace, [&] {

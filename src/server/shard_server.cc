@@ -8,6 +8,7 @@
 #include "server/bgp_session_check.h"
 #include "server/signals.h"
 #include "server/uplink_prober.h"
+#include "shard/measurement_requests.h"
 #include "shard/uplink_monitor.h"
 #include "store/actions.h"
 #include "store/queries.h"
@@ -101,7 +102,8 @@ absl::Status ShardServer::StartWorkers() {
   });
   etcd_->StartQuotaProbes();
   const auto handle_result = [this, monitor = shard::UplinkMonitor(),
-                              bgp_session = BgpSessionCheck()](absl::Status result) mutable {
+                              bgp_session = BgpSessionCheck()](
+                                 absl::Status result, shard::ExtraPings extra_pings) mutable {
     if (watchdog_) watchdog_->SendHeartbeat();
     absl::Status session_status;
     // Pings leave through the kernel, and so miss a driver that refuses XDP's frames.
@@ -111,9 +113,16 @@ absl::Status ShardServer::StartWorkers() {
       session_status = bgp_session.CheckSession(os::ReadClock());
       program_status.Update(fast_path_->GetProgramStatus());
     }
-    if (!program_status.ok() && shard::UplinkMonitor::IsUsable(result)) result = program_status;
+    if (!program_status.ok()) {
+      if (shard::UplinkMonitor::IsUsable(result)) result = program_status;
+      extra_pings = {};
+    }
     const absl::Status previous_status = monitor.status();
-    if (monitor.RecordProbe(result, session_status)) HandleUplinkChange(monitor, previous_status);
+    if (monitor.RecordProbe(result, session_status, extra_pings)) {
+      HandleUplinkChange(monitor, previous_status);
+    }
+    if (PollMeasurementRequests()) monitor.StartMeasurement();
+    return monitor.GetExtraPingCount();
   };
   ASSIGN_OR_RETURN(uplink_prober_,
                    StartUplinkProber(config.uplink, config.core.slice.nat.tunnel_mtu,
@@ -127,6 +136,20 @@ absl::Status ShardServer::GetProgramStatus() const {
   status.Update(fast_path_->GetRedirectStatus());
   status.Update(fast_path_->GetInternetStatus());
   return status;
+}
+
+bool ShardServer::PollMeasurementRequests() {
+  const bool is_requested = is_measurement_requested_.exchange(false);
+  // A stalled worker must not delay the probes, nor have its mailbox filled.
+  if (pending_poll_count_ > 0) return is_requested;
+  pending_poll_count_ = GetWorkerCount();
+  for (int index = 0; index < GetWorkerCount(); ++index) {
+    GetWorker(index).GetMailbox().PostWithoutLimit([this, index](Time) {
+      if (shard::IsUplinkMeasurementRequested(GetCore(index))) is_measurement_requested_ = true;
+      --pending_poll_count_;
+    });
+  }
+  return is_requested;
 }
 
 void ShardServer::HandleUplinkChange(const shard::UplinkMonitor& monitor,

@@ -50,6 +50,8 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   absl::StatusOr<config::NodeSettings> ApplyConfig(const config::Source& source) override;
   // With a null `new_config`, does nothing unless the machine's addresses have changed.
   absl::Status ReloadWorkers(const shard::ShardConfig* new_config);
+  // Returns whether a worker has found a request for an uplink measurement since the last call.
+  bool PollMeasurementRequests();
   void HandleUplinkChange(const shard::UplinkMonitor& monitor, const absl::Status& previous_status);
   absl::Status AddDeviceDropCounters(CounterMap& total) const override {
     fast_path_->AddDropCounters(total);
@@ -77,7 +79,9 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   absl::Status recording_status_;
   std::deque<StoreBridge> bridges_;
   std::atomic<store::ClusterStatePointer> watched_state_;
-  std::unique_ptr<etcd::Client> etcd_;  // After the two members that its callbacks use.
+  std::unique_ptr<etcd::Client> etcd_;       // After the two members that its callbacks use.
+  std::atomic<int> pending_poll_count_ = 0;  // These two are for PollMeasurementRequests().
+  std::atomic<bool> is_measurement_requested_ = false;
   std::jthread uplink_prober_;
   Incarnation incarnation_ = 0;
   bool is_replaced_ = false;

@@ -30,7 +30,7 @@ absl::StatusOr<std::vector<io::Gateway>> ListProbeTargets(const config::UplinkSe
 }
 
 absl::Status SendProbes(const config::UplinkSettings& settings, uint64_t token,
-                        size_t min_packet_size, PingSockets& sockets) {
+                        size_t min_packet_size, int count, PingSockets& sockets) {
   ASSIGN_OR_RETURN(const std::vector<io::Gateway> targets, ListProbeTargets(settings));
   std::erase_if(sockets,
                 [&](const auto& entry) { return std::ranges::count(targets, entry.first) == 0; });
@@ -39,7 +39,7 @@ absl::Status SendProbes(const config::UplinkSettings& settings, uint64_t token,
       ASSIGN_OR_RETURN(io::PingSocket socket, io::PingSocket::Open(target, token));
       sockets.emplace(target, std::move(socket));
     }
-    RETURN_IF_ERROR(sockets.at(target).SendRequest(min_packet_size));
+    RETURN_IF_ERROR(sockets.at(target).SendRequests(min_packet_size, count));
   }
   return absl::OkStatus();
 }
@@ -47,7 +47,7 @@ absl::Status SendProbes(const config::UplinkSettings& settings, uint64_t token,
 absl::Status ReadReplies(int request_count, PingSockets& sockets) {
   std::vector<io::Gateway> silent_targets;
   for (auto& [target, socket] : sockets) {
-    if (!socket.ReadReplies(request_count)) silent_targets.push_back(target);
+    if (socket.ReadReplies(request_count) == 0) silent_targets.push_back(target);
   }
   if (silent_targets.empty()) return absl::OkStatus();
   return MakeError(silent_targets.size() < sockets.size() ? absl::StatusCode::kDataLoss
@@ -58,25 +58,39 @@ absl::Status ReadReplies(int request_count, PingSockets& sockets) {
 
 }  // namespace
 
-absl::StatusOr<std::jthread> StartUplinkProber(
-    const config::UplinkSettings& settings, size_t tunnel_mtu, Duration interval, Duration timeout,
-    std::function<void(const absl::Status&)> handle_result) {
+absl::StatusOr<std::jthread> StartUplinkProber(const config::UplinkSettings& settings,
+                                               size_t tunnel_mtu, Duration interval,
+                                               Duration timeout, ProbeHandler handle_result) {
   const uint64_t token = Random::CreateFromEntropy()();
   // A missing capability must fail the start.
   RETURN_IF_ERROR(io::PingSocket::Open(Ipv4Address(), token).status());
-  return std::jthread(
-      [settings, interval, timeout, token, large_size = std::min(tunnel_mtu, kMaxPingSize),
-       handle_result = std::move(handle_result)](const std::stop_token& stop_token) {
-        pthread_setname_np(pthread_self(), "uplink-prober");
-        PingSockets sockets;
-        for (uint64_t count = 1; !stop_token.stop_requested(); ++count) {
-          const size_t min_packet_size = count % kLargePingPeriod == 0 ? large_size : 0;
-          absl::Status status = SendProbes(settings, token, min_packet_size, sockets);
-          std::this_thread::sleep_for(interval);
-          status.Update(ReadReplies(static_cast<int>(timeout / interval), sockets));
-          handle_result(status);
-        }
-      });
+  return std::jthread([settings, interval, timeout, token,
+                       large_size = std::min(tunnel_mtu, kMaxPingSize),
+                       handle_result =
+                           std::move(handle_result)](const std::stop_token& stop_token) {
+    pthread_setname_np(pthread_self(), "uplink-prober");
+    const int request_count = static_cast<int>(timeout / interval);
+    PingSockets sockets;
+    PingSockets extra_sockets;
+    int extra_count = 0;
+    for (uint64_t count = 1; !stop_token.stop_requested(); ++count) {
+      const size_t min_packet_size = count % kLargePingPeriod == 0 ? large_size : 0;
+      absl::Status status = SendProbes(settings, token, min_packet_size, 1, sockets);
+      if (!status.ok()) extra_count = 0;
+      if (extra_count == 0) {
+        extra_sockets.clear();
+      } else {
+        status = SendProbes(settings, ~token, /*min_packet_size=*/0, extra_count, extra_sockets);
+      }
+      std::this_thread::sleep_for(interval);
+      status.Update(ReadReplies(request_count, sockets));
+      int answered_count = 0;
+      for (auto& [target, socket] : extra_sockets) {
+        answered_count = std::max(answered_count, socket.ReadReplies(request_count * extra_count));
+      }
+      extra_count = handle_result(status, {extra_count, std::min(answered_count, extra_count)});
+    }
+  });
 }
 
 }  // namespace shardnat::server

@@ -6,14 +6,19 @@
 #include "absl/status/statusor.h"
 #include "base/time.h"
 #include "config/uplink_settings.h"
+#include "shard/uplink_monitor.h"
 
 namespace shardnat::server {
+
+// Returns the number of extra pings for the next probe. Their answers are those of the gateway that
+// has sent the most.
+using ProbeHandler = std::function<int(const absl::Status& result, shard::ExtraPings extra_pings)>;
 
 // Starts a thread that checks the route to the internet and pings its gateways once in each
 // `interval`. It calls `handle_result` each time, with OK if each has sent a reply that took at
 // most `timeout`, and with kDataLoss if only some have. Some pings have up to `tunnel_mtu` bytes.
-absl::StatusOr<std::jthread> StartUplinkProber(
-    const config::UplinkSettings& settings, size_t tunnel_mtu, Duration interval, Duration timeout,
-    std::function<void(const absl::Status&)> handle_result);
+absl::StatusOr<std::jthread> StartUplinkProber(const config::UplinkSettings& settings,
+                                               size_t tunnel_mtu, Duration interval,
+                                               Duration timeout, ProbeHandler handle_result);
 
 }  // namespace shardnat::server

@@ -8,41 +8,86 @@ namespace {
 
 using replication::UplinkReport;
 
-// The consecutive failures that make an uplink silent. The greatest keeps an outage under 3 s.
-constexpr int kMinSilenceThreshold = 5;
-constexpr int kMaxSilenceThreshold = 20;
+constexpr int kExtraPingCount = 10;
+
+// The consecutive unanswered probes that make an uplink silent. The last two have extra pings, so
+// a gateway that ignores half of all pings causes that once in 8 million times.
+constexpr int kSilenceThreshold = 5;
+constexpr int kSinglePingFailureCount = 3;
 constexpr int kRecoveryAnswerCount = 5;
 
 // An uplink is lossy from kMinLossCount losses in this many probes, until they have no loss.
 constexpr size_t kLossWindowSize = 32;
 constexpr size_t kMinLossCount = 8;
 
+// A measurement lasts this many probes. The next can start only when its age reaches
+// kNoMeasurement, which bounds the load on a gateway that limits pings.
+constexpr int kMeasurementProbeCount = 15;
+// The uplink is also lossy once a measurement has this many losses, in at most 6 times as many
+// pings.
+constexpr int kMinMeasuredLossCount = 12;
+constexpr int kMaxPingsPerMeasuredLoss = 6;
+
 // The sessions with one peer end up to a keepalive interval apart, and return a retry apart.
 constexpr Duration kMaxBgpSessionSkew = 10s;
 
+absl::Status MakeLossError() {
+  return absl::DataLossError("the uplink loses or delays ICMP echo requests");
+}
+
 }  // namespace
 
-bool UplinkMonitor::RecordProbe(const absl::Status& result, const absl::Status& bgp_session) {
+int UplinkMonitor::GetExtraPingCount() const {
+  const bool may_become_silent = consecutive_failure_count_ >= kSinglePingFailureCount;
+  return silence_.ok() && (IsMeasuring() || may_become_silent) ? kExtraPingCount : 0;
+}
+
+void UplinkMonitor::StartMeasurement() {
+  if (measurement_age_ != UplinkReport::kNoMeasurement) return;
+  measurement_age_ = 0;
+  measurement_ = {};
+}
+
+bool UplinkMonitor::IsMeasuring() const { return measurement_age_ < kMeasurementProbeCount; }
+
+bool UplinkMonitor::RecordProbe(const absl::Status& result, const absl::Status& bgp_session,
+                                ExtraPings extra_pings) {
   const std::pair previous(status(), GetReport());
   const bool has_session_changed = probe_count_ > 0 && bgp_session.ok() != bgp_session_.ok();
   bgp_change_probe_count_ = has_session_changed ? int{kMaxBgpSessionSkew / kProbeInterval}
                                                 : std::max(bgp_change_probe_count_ - 1, 0);
   bgp_session_ = bgp_session;
   probe_count_ = std::min(probe_count_ + 1, kHistorySize);
-  UpdateSilence(result);
+  UpdateSilence(extra_pings.answered_count > 0 ? absl::OkStatus() : result);
   UpdateLoss(result);
+  UpdateMeasurement(result, extra_pings);
   return std::pair(status(), GetReport()) != previous;
+}
+
+void UplinkMonitor::UpdateMeasurement(const absl::Status& result, ExtraPings extra_pings) {
+  // A probe without any answer is an outage, which must not count as many losses.
+  if (IsMeasuring() && (IsUsable(result) || extra_pings.answered_count > 0)) {
+    measurement_.ping_count += extra_pings.sent_count;
+    measurement_.loss_count += extra_pings.sent_count - extra_pings.answered_count;
+    if (measurement_.loss_count >= kMinMeasuredLossCount &&
+        measurement_.loss_count * kMaxPingsPerMeasuredLoss >= measurement_.ping_count) {
+      loss_.Update(MakeLossError());
+    }
+  }
+  if (measurement_age_ != UplinkReport::kNoMeasurement) {
+    ++measurement_age_;
+    requests_measurement_ &= IsMeasuring();
+  } else if (!result.ok() && silence_.ok()) {
+    StartMeasurement();
+    requests_measurement_ = true;
+  }
 }
 
 void UplinkMonitor::UpdateSilence(const absl::Status& result) {
   const bool is_answered = IsUsable(result);
-  (recoveries_ <<= 1)[0] = is_answered && consecutive_failure_count_ > 0;
   consecutive_failure_count_ = is_answered ? 0 : consecutive_failure_count_ + 1;
-  // A gateway that ignores many pings also ignores several in a row.
-  const int threshold =
-      std::min(kMinSilenceThreshold + static_cast<int>(recoveries_.count()), kMaxSilenceThreshold);
-  if (consecutive_failure_count_ >= threshold) {
-    consecutive_failure_count_ = threshold;
+  if (consecutive_failure_count_ >= kSilenceThreshold) {
+    consecutive_failure_count_ = kSilenceThreshold;
     missing_answer_count_ = kRecoveryAnswerCount;
     silence_ = result;
   } else if (is_answered && !silence_.ok() && --missing_answer_count_ == 0) {
@@ -56,9 +101,7 @@ void UplinkMonitor::UpdateLoss(const absl::Status& result) {
   if (recent_loss_count == 0) {
     loss_ = absl::OkStatus();
   } else if (recent_loss_count >= kMinLossCount && !result.ok() && silence_.ok()) {
-    loss_ = absl::IsDataLoss(result)
-                ? result
-                : absl::DataLossError("the uplink loses or delays ICMP echo requests");
+    loss_ = absl::IsDataLoss(result) ? result : MakeLossError();
   }
 }
 
@@ -73,9 +116,13 @@ UplinkReport UplinkMonitor::GetReport() const {
   const int flags = (loss_.ok() ? 0 : UplinkReport::kLossyFlag) |
                     (silence_.ok() ? 0 : UplinkReport::kSilentFlag) |
                     (bgp_session_.ok() ? 0 : UplinkReport::kNoBgpSessionFlag) |
-                    (bgp_change_probe_count_ == 0 ? 0 : UplinkReport::kRecentBgpChangeFlag);
-  return {static_cast<uint8_t>(probe_count_), static_cast<uint8_t>(losses_.count()),
-          static_cast<uint8_t>(flags)};
+                    (bgp_change_probe_count_ == 0 ? 0 : UplinkReport::kRecentBgpChangeFlag) |
+                    (requests_measurement_ ? UplinkReport::kRequestsMeasurementFlag : 0);
+  return {.probe_count = static_cast<uint8_t>(probe_count_),
+          .loss_count = static_cast<uint8_t>(losses_.count()),
+          .measurement = measurement_,
+          .measurement_age = measurement_age_,
+          .flags = static_cast<uint8_t>(flags)};
 }
 
 }  // namespace shardnat::shard

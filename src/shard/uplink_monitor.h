@@ -8,8 +8,17 @@
 
 namespace shardnat::shard {
 
+// The pings that a probe has sent right after its first.
+struct ExtraPings {
+  int sent_count = 0;
+  int answered_count = 0;
+};
+
 // Decides from periodic probes whether a shard's uplink works. It counts probes and measures no
 // time, so a pause of the process is no failure.
+//
+// A probe is one ping while all is well. That is too few for a quick verdict that chance does not
+// decide, so extra pings precede each verdict. See journal/uplink-measurements.md.
 class UplinkMonitor {
  public:
   // Shards notice a common outage at most this far apart. That is less than the time for which an
@@ -17,10 +26,15 @@ class UplinkMonitor {
   // slice.
   static constexpr Duration kProbeInterval = 100ms;
 
-  // `result` is OK if the probe was answered, and kDataLoss if only some gateways answered it.
-  // `bgp_session` is OK unless a required session is missing. Returns whether status() or
-  // GetReport() has changed.
-  bool RecordProbe(const absl::Status& result, const absl::Status& bgp_session = absl::OkStatus());
+  // For the next probe.
+  int GetExtraPingCount() const;
+  // Starts a measurement unless one is recent. Call it when a peer requests one.
+  void StartMeasurement();
+  // `result` is OK if the probe's first ping was answered, and kDataLoss if only some gateways
+  // answered it. `bgp_session` is OK unless a required session is missing. Returns whether status()
+  // or GetReport() has changed.
+  bool RecordProbe(const absl::Status& result, const absl::Status& bgp_session = absl::OkStatus(),
+                   ExtraPings extra_pings = {});
   absl::Status status() const;
   replication::UplinkReport GetReport() const;
   // Whether an uplink with this status() carries packets, although it may lose some.
@@ -32,6 +46,8 @@ class UplinkMonitor {
   static constexpr int kHistorySize = 128;
   using History = std::bitset<kHistorySize>;  // Bit 0 is for the last probe.
 
+  bool IsMeasuring() const;
+  void UpdateMeasurement(const absl::Status& result, ExtraPings extra_pings);
   void UpdateSilence(const absl::Status& result);
   void UpdateLoss(const absl::Status& result);
 
@@ -42,7 +58,9 @@ class UplinkMonitor {
 
   int probe_count_ = 0;  // At most kHistorySize.
   History losses_;
-  History recoveries_;  // The answers that followed an unanswered probe.
+  replication::PingCounts measurement_;
+  uint8_t measurement_age_ = replication::UplinkReport::kNoMeasurement;
+  bool requests_measurement_ = false;
   int consecutive_failure_count_ = 0;
   int missing_answer_count_ = 0;    // Until `silence_` ends.
   int bgp_change_probe_count_ = 0;  // Until the session's last change is no longer recent.

@@ -37,6 +37,54 @@ TEST(UplinkMonitorTest, LossCountsOnlyAgainstAnUplinkThatIsKnownToBeBetter) {
   EXPECT_FALSE(lossy.IsLossierThan({}));
 }
 
+// Loses the first ping, and `extra_loss_count` of the others.
+void RecordLossyProbe(UplinkMonitor& monitor, int extra_loss_count) {
+  const int count = monitor.GetExtraPingCount();
+  monitor.RecordProbe(absl::UnavailableError("lost"), absl::OkStatus(),
+                      {count, std::max(0, count - extra_loss_count)});
+}
+
+TEST(UplinkMonitorTest, OneAnswerToAnExtraPingPreventsSilence) {
+  UplinkMonitor monitor;
+  for (int index = 0; index < 1000; ++index) {
+    RecordLossyProbe(monitor, /*extra_loss_count=*/9);
+    ASSERT_TRUE(UplinkMonitor::IsUsable(monitor.status())) << index;
+  }
+  for (int index = 0; index < 5; ++index) RecordLossyProbe(monitor, /*extra_loss_count=*/10);
+  EXPECT_FALSE(UplinkMonitor::IsUsable(monitor.status()));
+  EXPECT_EQ(monitor.GetExtraPingCount(), 0);
+}
+
+TEST(UplinkMonitorTest, RequestsOfPeersCauseFewExtraPings) {
+  UplinkMonitor monitor;
+  int extra_count = 0;
+  for (int index = 0; index < 2560; ++index) {
+    monitor.StartMeasurement();
+    const int count = monitor.GetExtraPingCount();
+    extra_count += count;
+    monitor.RecordProbe(absl::OkStatus(), absl::OkStatus(), {count, count});
+    ASSERT_FALSE(monitor.GetReport().HasFlag(replication::UplinkReport::kRequestsMeasurementFlag));
+  }
+  EXPECT_GT(extra_count, 0);
+  EXPECT_LE(extra_count, 1600);
+}
+
+TEST(UplinkMonitorTest, MeasurementCountsOnlyAgainstAConcurrentOne) {
+  const auto measure_clean_uplink = [](int probe_count) {
+    UplinkMonitor monitor;
+    monitor.StartMeasurement();
+    for (int index = 0; index < probe_count; ++index) {
+      const int count = monitor.GetExtraPingCount();
+      monitor.RecordProbe(absl::OkStatus(), absl::OkStatus(), {count, count});
+    }
+    return monitor.GetReport();
+  };
+  UplinkMonitor lossy;
+  for (int index = 0; index < 7; ++index) RecordLossyProbe(lossy, /*extra_loss_count=*/3);
+  EXPECT_TRUE(lossy.GetReport().IsLossierThan(measure_clean_uplink(6)));
+  EXPECT_FALSE(lossy.GetReport().IsLossierThan(measure_clean_uplink(100)));
+}
+
 TEST(UplinkMonitorTest, MissingBgpSessionCountsOnlyOnceBothSessionsAreStable) {
   UplinkMonitor first;
   UplinkMonitor second;
