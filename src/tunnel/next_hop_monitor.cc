@@ -61,6 +61,9 @@ void NextHopMonitor::HandleEcho(Time now, NextHopId id, const Probe& echo) {
   next_hop.miss_count = 0;
   const size_t index = echo.round - next_hop.rounds.front().round;
   const Time probe_time = next_hop.rounds[index].probe_time;
+  if (std::exchange(next_hop.late_tick_count, 0) >= settings_.miss_count && advance == 1) {
+    next_hop.stalls.RecordStall(now, now - probe_time);
+  }
   if (!next_hop.is_up) {
     next_hop.round_trip = now - probe_time;
     if (advance > 1 && next_hop.has_failed) next_hop.missing_echo_count = settings_.miss_count;
@@ -180,7 +183,10 @@ bool NextHopMonitor::DetectFailures(Time now) {
   std::array<bool, kKindCount> has_failure{};
   for (auto& [id, next_hop] : next_hops_) {
     if (!is_suspected(next_hop)) continue;
-    next_hop.miss_count += has_any_echoed;
+    next_hop.late_tick_count += has_any_echoed;
+    if (GetUnansweredProbeTime(next_hop) < now - next_hop.stalls.GetJitter(now)) {
+      next_hop.miss_count += has_any_echoed;
+    }
     // A router's echoes say nothing about a queue on the path to all shards.
     const bool may_be_queued = up_counts[next_hop.GetKind()] > 1 && !IsOvertaken(next_hop) &&
                                !next_hop.quality.IsLate(now);

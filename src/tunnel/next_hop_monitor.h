@@ -12,6 +12,7 @@
 #include "tunnel/format.h"
 #include "tunnel/path_health.h"
 #include "tunnel/path_quality.h"
+#include "tunnel/stall_history.h"
 
 namespace shardnat::tunnel {
 
@@ -138,6 +139,8 @@ class NextHopMonitor {
     // Consecutive, up to the round before `current_round`. The first is unconfirmed or unanswered.
     std::deque<EndedRound> rounds;
     Duration round_trip{};
+    StallHistory stalls;
+    int late_tick_count = 0;            // Like `miss_count`, but without an allowance for `stalls`.
     Time duplicate_time = Time::min();  // When an echo last counted more datagrams than were sent.
     bool is_up = false;
     bool has_failed = false;          // It has been up and then down.

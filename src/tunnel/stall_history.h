@@ -1,0 +1,37 @@
+#pragma once
+
+#include "base/time.h"
+#include "tunnel/path_quality.h"
+
+namespace shardnat::tunnel {
+
+// The recent stalls of one next hop, after each of which it answered every probe. While they recur,
+// a replay would only duplicate packets, so a failure is assumed that much later. See
+// journal/replay-on-jittery-paths.md.
+class StallHistory {
+ public:
+  // Stalls recur if they are this close, and have ceased after as long.
+  static constexpr Duration kWindow = 1s;
+
+  void RecordStall(Time now, Duration duration) {
+    if (duration > PathQuality::kMaxRoundTrip) return;
+    is_recurring_ = last_time_ > now - kWindow;
+    last_time_ = now;
+    if (duration < longest_duration_ && longest_time_ > now - kWindow) return;
+    longest_duration_ = duration;
+    longest_time_ = now;
+  }
+
+  // At most PathQuality::kMaxRoundTrip. One stall alone gives 0.
+  Duration GetJitter(Time now) const {
+    return is_recurring_ && last_time_ > now - kWindow ? longest_duration_ : Duration();
+  }
+
+ private:
+  Time last_time_ = Time::min();
+  bool is_recurring_ = false;
+  Duration longest_duration_{};
+  Time longest_time_ = Time::min();
+};
+
+}  // namespace shardnat::tunnel
