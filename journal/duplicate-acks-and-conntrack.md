@@ -22,3 +22,6 @@ A router's cure works only if its segment passes the firewall after the last dup
 The router would also have to parse TCP again, and hosts would need the same code for their own replays.
 
 The host has seen the duplicate ACKs, so its segment follows them by construction, whatever caused them. It has the connection's current numbers, so it is never stale.
+
+The host sends its ACK 50 ms after the second redundant ACK of a run, if no other segment has passed by then. That needs only the VM's last window in the flow entry. An ACK for each duplicate would itself be a run.
+It has no timestamp option. Linux accepts that, and a stack that discards it is behind the conntrack anyway.

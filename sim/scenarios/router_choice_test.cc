@@ -15,7 +15,9 @@ class RouterChoiceScenario : public Scenario {
       : Scenario({.router_count = kRouterCount, .host_count = host_count, .tenant_count = 1}) {
     for (int host = 0; host < host_count; ++host) {
       const FlowSpec spec{.vm = GetVm(1, host), .remote = {GetServerAddress(host), 443}};
-      EXPECT_TRUE(ConnectFlow(spec).is_established);
+      const Flow& flow = ConnectFlow(spec);
+      EXPECT_TRUE(flow.is_established);
+      traffic().SendPacket(flow, Side::kVm);  // No copy can replace its first data.
     }
     RunFor(2s);
   }

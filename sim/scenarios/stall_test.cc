@@ -44,6 +44,7 @@ TEST(StallTest, DataDoesNotWaitBehindAReplayedSynAck) {
 TEST(StallTest, NoPacketIsLostIfTheWatchOvertakesTheResultOfTheSwap) {
   OwnershipScenario sim;
   const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
+  ASSERT_TRUE(sim.ProbeFlow(flow, Side::kVm));  // No copy can replace its first data.
   sim.network().ImpairMessages({.channel = Channel::kStoreResponse}, {.delay = 3ms});
   sim.cluster().CrashNode(kShardA);
   const Time end = sim.now() + kMaxStall;

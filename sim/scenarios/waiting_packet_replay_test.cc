@@ -31,6 +31,7 @@ TEST(WaitingPacketReplayTest, PacketThatTheWorkerReadLateIsReplayed) {
 TEST(WaitingPacketReplayTest, PacketThatWaitedForTheOwnershipIsReplayed) {
   OwnershipScenario sim;
   const Flow& old_flow = sim.ConnectFlow(sim.MakeFlowSpec());
+  ASSERT_TRUE(sim.ProbeFlow(old_flow, Side::kVm));  // No copy can replace its first data.
   const Network::RuleId step_down = sim.network().HoldMessages(
       SelectReplicationMessages(kShardA, kShardB, [](const replication::Message& message) {
         return std::holds_alternative<replication::StepDown>(message);

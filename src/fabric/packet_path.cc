@@ -4,7 +4,6 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "base/check.h"
-#include "fabric/closed_connections.h"
 #include "fabric/copy_reader.h"
 #include "fabric/incoming_paths.h"
 #include "fabric/native_recorder.h"
@@ -98,7 +97,6 @@ void PacketPath::QueueCopies(std::span<const NextHopSet::Replay> replays) {
            (entry->second >> header.hop.packet_class % tunnel::kPacketClassCount & 1) != 0;
   });
   ring_overflow_count_ += selection.is_incomplete;
-  EraseCopiesThatReopenConnections(selection.copies);
   for (auto& [header, body] : selection.copies) {
     const Time origin_time = Time(Duration(header.send_time_ns)) - microseconds(header.hop.age_us);
     const tunnel::HopHeader hop{.type = header.hop.type,

@@ -232,8 +232,16 @@ void HostAgent::SendToSlice(Time now, const AttachedVm& vm, const PacketView& pa
   const tunnel::AttachmentKeys& keys = vm.keys.value();
   AttachedHeader header = MakeHeader(now, keys);
   header.hop.slice = slices_.SelectSlice(vm.token.tenant, packet, verdict.redirect);
-  header.SetMarks({verdict.marks.connection_number, verdict.marks.is_previous_closed});
+  tunnel::PacketMarks marks = verdict.marks;
   split([&](Bytes part) {
+    // Of a large packet's segments, only the earliest are first data.
+    if (marks.is_first_data && packet.kind == packet::PacketKind::kTcp) {
+      const PacketView segment = packet::ParsePacket(part);
+      marks.is_first_data =
+          segment.kind != packet::PacketKind::kTcp ||
+          segment.GetTcpSequence() - packet.GetTcpSequence() <= TcpConnection::kMaxFirstDataOffset;
+    }
+    header.SetMarks(marks);
     paths_.SendDatagram(now, flow_hash, Type::kOutbound, header, keys.tunnel_key, part);
     counters_.Add(HostCounter::kPacketsToRouters);
   });
@@ -377,6 +385,7 @@ void HostAgent::DeliverPacket(Time now, Endpoint source, AttachedVm& vm, Bytes b
     const FlowVerdict verdict = flows_.TrackInbound(now, *tracked);
     if (!verdict.has_entry) importer_.RecordPacketWithoutEntry(*tracked, kInbound);
     if (verdict.action == FlowAction::kWithhold) {
+      if (tracked->segment.IsEmpty()) duplicate_acks_.RecordWithheldAck(now, tracked->id);
       return counters_.Add(tracked->segment.IsEmpty() ? HostCounter::kAcksWithheld
                                                       : HostCounter::kCopiesWithheld);
     }
@@ -461,6 +470,21 @@ void HostAgent::HandleMessage(Time now, const AttachedVm& vm, const AttachedHead
   }
 }
 
+void HostAgent::SendAck(Time now, const FlowEntry& entry, const TcpSegment& ack) {
+  AttachedVm* vm = attachments_.FindVm(GetVmId(entry.id.attachment));
+  if (vm == nullptr || !vm->keys || vm->GetKey() != entry.id.attachment ||
+      !vm->limiter.AdmitPacket(now, /*is_first_packet=*/false, /*segment_count=*/1)) {
+    return;
+  }
+  packet::ResponseBuffer buffer;
+  const Bytes bytes = packet::BuildTcpSegment(
+      {vm->token.inside_address, GetInsidePort(entry.id.tuple)}, GetRemote(entry.id.tuple),
+      ack.flags, ack.sequence, ack.ack, ack.window, buffer);
+  const PacketView packet = packet::ParsePacket(bytes);
+  SendToSlice(now, *vm, packet, HashFlow(flow_hash_seed_, vm->token.vm, packet),
+              {.redirect = entry.redirect}, [&](const auto& send) { send(bytes); });
+}
+
 Time HostAgent::Poll(Time now, InputState input_state) {
   if (std::exchange(checked_map_version_, maps_.GetVersion()) != maps_.GetVersion()) {
     flows_.EraseRedirects([&](SliceId slice) { return maps_.map()->FindSlice(slice) == nullptr; });
@@ -476,11 +500,12 @@ Time HostAgent::Poll(Time now, InputState input_state) {
   });
   echoes_.Flush(sender_);
   const Time scan_time = scanner_.Poll(now);
+  const Time ack_time = duplicate_acks_.Poll(now, std::bind_front(&HostAgent::SendAck, this, now));
   const Time probe_time = paths_.Poll(now);
   if (!paths_.HasHealthyRouter()) outages_.RecordOutage(now);
   if (stall_detector_.RecordPoll(now, input_state)) return now;
-  return std::min({probe_time, scan_time, announcement_time, next_hello_time_, maps_.GetDeadline(),
-                   now + max_packet_age_ / 4});
+  return std::min({probe_time, ack_time, scan_time, announcement_time, next_hello_time_,
+                   maps_.GetDeadline(), now + max_packet_age_ / 4});
 }
 
 HostStatus HostAgent::GetStatus() const {

@@ -6,6 +6,7 @@
 #include "host/attachment_announcer.h"
 #include "host/attachment_table.h"
 #include "host/delivery_clocks.h"
+#include "host/duplicate_ack_responder.h"
 #include "host/flow_importer.h"
 #include "host/flow_scanner.h"
 #include "host/router_paths.h"
@@ -102,6 +103,7 @@ class HostAgent final : public NodeCore, private FlowScanner::Delegate {
   void AnswerPathProbe(Time now, Endpoint sender, const AttachedVm& vm,
                        const tunnel::AttachedHeader& probe, Bytes message);
   void SendHellos(Time now);
+  void SendAck(Time now, const FlowEntry& entry, const TcpSegment& ack);
 
   void ReceiveDatagram(Time now, Time arrival_time, Endpoint source, Bytes datagram);
   void DeliverPacket(Time now, Endpoint source, AttachedVm& vm, Bytes bytes, bool is_copy);
@@ -131,6 +133,7 @@ class HostAgent final : public NodeCore, private FlowScanner::Delegate {
   MapVersion checked_map_version_ = 0;  // No redirect names a slice that this map lacks.
   OutageHistory outages_;  // The times when no router carried all of the host's packets.
   FlowStore flows_;
+  DuplicateAckResponder duplicate_acks_{flows_};
   FlowScanner scanner_;
   FlowImporter importer_;
   DeliveryClocks delivery_clocks_;

@@ -30,8 +30,11 @@ MutableBytes FinishResponse(Protocol protocol, Ipv4Address source, Ipv4Address d
   return packet;
 }
 
+}  // namespace
+
 MutableBytes BuildTcpSegment(Endpoint source, Endpoint destination, uint8_t flags,
-                             uint32_t sequence, uint32_t ack, ResponseBuffer& buffer) {
+                             uint32_t sequence, uint32_t ack, uint16_t window,
+                             ResponseBuffer& buffer) {
   uint8_t* header = &buffer[ipv4::kMinHeaderSize];
   std::fill_n(header, tcp::kMinHeaderSize, 0);
   Store16(header + kSourcePortOffset, source.port);
@@ -40,20 +43,19 @@ MutableBytes BuildTcpSegment(Endpoint source, Endpoint destination, uint8_t flag
   Store32(header + tcp::kAckOffset, ack);
   header[tcp::kHeaderSizeOffset] = tcp::kMinHeaderSize / 4 << 4;
   header[tcp::kFlagsOffset] = flags;
+  Store16(header + tcp::kWindowOffset, window);
   return FinishResponse(Protocol::kTcp, source.address, destination.address, /*tos=*/0,
                         tcp::kMinHeaderSize, buffer);
 }
-
-}  // namespace
 
 MutableBytes BuildTcpReset(const PacketView& cause, ResponseBuffer& buffer) {
   if (cause.kind != PacketKind::kTcp || cause.HasTcpFlag(tcp::kRst)) return {};
   if (cause.HasTcpFlag(tcp::kAck)) {
     return BuildTcpSegment(cause.flow_destination, cause.flow_source, tcp::kRst, cause.GetTcpAck(),
-                           /*ack=*/0, buffer);
+                           /*ack=*/0, /*window=*/0, buffer);
   }
   return BuildTcpSegment(cause.flow_destination, cause.flow_source, tcp::kRst | tcp::kAck,
-                         /*sequence=*/0, cause.GetTcpSequenceEnd(), buffer);
+                         /*sequence=*/0, cause.GetTcpSequenceEnd(), /*window=*/0, buffer);
 }
 
 bool IsTcpKeepalive(const PacketView& packet) {

@@ -26,6 +26,11 @@ enum class IcmpError : uint16_t {
   kTtlExceeded = 0x0b00,
 };
 
+// Builds in `buffer` a segment without options or payload.
+MutableBytes BuildTcpSegment(Endpoint source, Endpoint destination, uint8_t flags,
+                             uint32_t sequence, uint32_t ack, uint16_t window,
+                             ResponseBuffer& buffer);
+
 // Builds in `buffer` the RST that the sender of the valid packet `cause` accepts (RFC 9293 section
 // 3.10.7.1). Returns an empty span if `cause` is not TCP or is itself a RST.
 MutableBytes BuildTcpReset(const PacketView& cause, ResponseBuffer& buffer);

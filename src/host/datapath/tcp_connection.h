@@ -49,6 +49,9 @@ enum class SynKind : uint8_t { kRetransmission, kNew, kAfterClose };
 // `is_after_pause` says that the flow was idle for longer than a segment waits in a VM's queue.
 class TcpConnection {
  public:
+  // Linux takes a difference of up to 3 in a SYN cookie for another MSS index.
+  static constexpr uint32_t kMaxFirstDataOffset = 3;
+
   // `syn` is an initial SYN from the VM.
   SynKind TrackSyn(const TcpSegment& syn) {
     const bool is_closed = GetPhase() == FlowPhase::kClosed;
@@ -74,6 +77,8 @@ class TcpConnection {
       has_vm_fin_ = segment.HasFlag(packet::tcp::kFin);
     }
     TrackVmAck(segment.ack);
+    // The window of a SYN-ACK is not scaled.
+    vm_window_ = segment.HasFlag(packet::tcp::kSyn) ? 0 : segment.window;
     is_reset_by_vm_ = is_reset_at_remote_ack_ = false;
     // A segment that follows a delivered RST closely may have left the VM before it.
     has_vm_sent_since_reset_ = true;
@@ -136,10 +141,18 @@ class TcpConnection {
   }
 
   // Whether a server with SYN cookies may accept the connection again from the outbound `segment`.
-  // Linux takes a difference of up to 3 for another MSS index.
   bool IsFirstData(const TcpSegment& segment) const {
     return has_syn_ && !segment.IsEmpty() &&
-           packet::IsInRange(segment.sequence, syn_sequence_ + 1, syn_sequence_ + 4);
+           packet::IsInRange(segment.sequence, syn_sequence_ + 1,
+                             syn_sequence_ + 1 + kMaxFirstDataOffset);
+  }
+
+  // Whether the last segment in either direction was a redundant ACK of an open connection. A
+  // closed window is probed, which ends the run.
+  bool IsIdleAfterAckRun() const { return is_in_ack_run_ && vm_window_ != 0 && !IsClosed(); }
+  // A segment that repeats the VM's latest numbers and window, and so changes no endpoint.
+  TcpSegment GetLastVmAck() const {
+    return {vm_end_, vm_end_, vm_ack_, vm_window_, packet::tcp::kAck};
   }
 
   // Whether a copy of the outbound `segment` can only do harm: its data is acknowledged or of an
@@ -351,6 +364,7 @@ class TcpConnection {
 
   uint16_t syn_data_size_ = 0;
   uint16_t remote_window_ = 0;
+  uint16_t vm_window_ = 0;
 
   bool has_syn_ : 1 = false;
   bool is_syn_pending_ : 1 = false;

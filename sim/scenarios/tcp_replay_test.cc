@@ -1,6 +1,4 @@
-// Known issues. Each test with an expected failure fails once its issue is fixed.
-
-#include <gtest/gtest-spi.h>
+// What a replay does to TCP's endpoints and to the conntracks before them.
 
 #include "sim/scenarios/raw_flow.h"
 
@@ -39,13 +37,12 @@ bool IsRequestReplayed(bool is_reset_by_server) {
   });
 }
 
-TEST(OpenPathIssuesTest, RouterReplaysNoRequestOfAClosedConnection) {
+TEST(TcpReplayTest, RouterReplaysNoRequestOfAClosedConnection) {
   EXPECT_FALSE(IsRequestReplayed(/*is_reset_by_server=*/false));
 }
 
-TEST(OpenPathIssuesTest, RouterReplaysNoRequestThatTheServerHasReset) {
-  const bool repeats_request = IsRequestReplayed(/*is_reset_by_server=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(repeats_request), "repeats_request");
+TEST(TcpReplayTest, RouterReplaysNoRequestThatTheServerHasReset) {
+  EXPECT_FALSE(IsRequestReplayed(/*is_reset_by_server=*/true));
 }
 
 // The VM sends data, which is not the connection's first, and its FIN to a crashed owner.
@@ -70,13 +67,12 @@ bool IsLastDataDelivered(bool acknowledges_server_fin) {
   });
 }
 
-TEST(OpenPathIssuesTest, RouterReplaysDataThatTheServersFinHasCrossed) {
+TEST(TcpReplayTest, RouterReplaysDataThatTheServersFinHasCrossed) {
   EXPECT_TRUE(IsLastDataDelivered(/*acknowledges_server_fin=*/false));
-  const bool is_delivered = IsLastDataDelivered(/*acknowledges_server_fin=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_delivered), "is_delivered");
+  EXPECT_TRUE(IsLastDataDelivered(/*acknowledges_server_fin=*/true));
 }
 
-TEST(OpenPathIssuesTest, TakeoverRepeatsNoAnsweredFastOpenRequest) {
+TEST(TcpReplayTest, TakeoverRepeatsNoAnsweredFastOpenRequest) {
   using packet::tcp::kSyn;
   Scenario sim;
   const FlowSpec spec = sim.PlaceOnSlice({sim.GetVm(), packet::Protocol::kTcp}, kSlice);
@@ -106,6 +102,7 @@ struct ReplayResult {
   int64_t copy_count = 0;           // At the receiver of the data.
   int64_t duplicate_ack_count = 0;  // At its sender.
   uint64_t withheld_copy_count = 0;
+  std::vector<RawPacket> later_packets;  // Once both endpoints have fallen silent.
 };
 
 // Crashes the VM's router, or else the slice's owner, after it has forwarded five segments of
@@ -145,39 +142,49 @@ ReplayResult ReplayDeliveredSegments(bool crashes_router, bool are_acknowledged,
       result.duplicate_ack_count += send_ack();
     }
     result.withheld_copy_count = sim.cluster().GetCounter(kAllHosts, "host.copies_withheld");
+    sim.RunFor(1s);
+    result.later_packets = sim.traffic().TakeRawPackets();
     if (result.copy_count > 0) break;  // Otherwise the VM's host uses the other router.
   }
   return result;
 }
 
-TEST(OpenPathIssuesTest, HostReplaysNoAcknowledgedData) {
+TEST(TcpReplayTest, HostReplaysNoAcknowledgedData) {
   EXPECT_EQ(ReplayDeliveredSegments(/*crashes_router=*/true, /*are_acknowledged=*/true).copy_count,
             0);
 }
 
 // After its third duplicate ACK, a VM's conntrack shortens the connection's timeout to 300 s.
-TEST(OpenPathIssuesTest, HostReplayCausesFewerThanThreeDuplicateAcks) {
+TEST(TcpReplayTest, HostReplayCausesFewerThanThreeDuplicateAcks) {
   const ReplayResult result =
       ReplayDeliveredSegments(/*crashes_router=*/true, /*are_acknowledged=*/false);
   EXPECT_EQ(result.copy_count, 5);
   EXPECT_LT(result.duplicate_ack_count, 3);
 }
 
-TEST(OpenPathIssuesTest, RouterReplayCausesFewerThanThreeDuplicateAcks) {
+TEST(TcpReplayTest, RouterReplayCausesFewerThanThreeDuplicateAcks) {
   const ReplayResult result =
       ReplayDeliveredSegments(/*crashes_router=*/false, /*are_acknowledged=*/false);
   EXPECT_GE(result.copy_count, 5);  // The SYN can have a copy too.
   EXPECT_LT(result.duplicate_ack_count, 3);
 }
 
-// A conntrack at the server sees the duplicate ACKs before any agent does.
-TEST(OpenPathIssuesTest, ServerGetsFewerThanThreeCopiesOfDeliveredData) {
-  const ReplayResult result =
-      ReplayDeliveredSegments(/*crashes_router=*/false, /*are_acknowledged=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(result.copy_count, 3), "copy_count");
+// A conntrack at the server sees the duplicate ACKs before any agent does. Any other segment
+// restores its timeout.
+TEST(TcpReplayTest, OneAckFollowsTheDuplicateAcksOfTheServer) {
+  for (const bool crashes_router : {false, true}) {
+    const ReplayResult result = ReplayDeliveredSegments(crashes_router, /*are_acknowledged=*/false);
+    ASSERT_EQ(result.later_packets.size(), 1);
+    EXPECT_FALSE(result.later_packets.front().vm);
+    const packet::PacketView ack = packet::ParsePacket(result.later_packets.front().bytes);
+    EXPECT_EQ(ack.tcp_flags, packet::tcp::kAck);
+    EXPECT_EQ(ack.GetTcpSequence(), 6);
+    EXPECT_EQ(ack.GetTcpSequenceEnd(), 6);
+    EXPECT_EQ(ack.GetTcpAck(), 1);
+  }
 }
 
-TEST(OpenPathIssuesTest, ReplayedRepliesCauseFewerThanThreeDuplicateAcks) {
+TEST(TcpReplayTest, ReplayedRepliesCauseFewerThanThreeDuplicateAcks) {
   const ReplayResult result =
       ReplayDeliveredSegments(/*crashes_router=*/false, /*are_acknowledged=*/true, Side::kServer);
   EXPECT_GE(result.withheld_copy_count, 5);
