@@ -10,7 +10,7 @@ constexpr Duration kBudgetInterval = 25ms;
 constexpr size_t kMaxCountPerInterval = 64;
 constexpr Duration kRetryIntervalStep = 100ms;
 constexpr Duration kMaxRetryInterval = 1s;
-// A shard of 0.5.0 never acknowledges, so later passes get only a part of the budget's rate.
+// A slice can be silent for long, so later passes get only a part of the budget's rate.
 constexpr int kFullRatePassCount = 3;
 constexpr size_t kLatePassCost = 16;
 

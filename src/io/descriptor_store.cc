@@ -122,7 +122,6 @@ void RestartTimer(int timer, Duration duration) {
   WaitUntilReadable(listener, kStateRetentionMs);
   const FileDescriptor connection(accept(listener, nullptr, nullptr));
   close(listener);  // The successor starts a store of the same name.
-  // Release 0.5.0 reads only the first one.
   const std::array descriptors = {reader, state_file};
   if (HasPeerOfSameUser(connection)) {
     SendDescriptors(connection.Get(), std::span(descriptors).subspan(is_expired ? 1 : 0));

@@ -87,8 +87,7 @@ absl::Status CheckNewestKey(OperatorClient& client, const wire::KeyRing& keys,
                             std::span<const std::string> nodes) {
   const NodeReplies replies = FetchKeyIds(client, nodes);
   for (const auto& [name, key_ids] : replies) {
-    // Release 0.5.0 has no /v1/keys.
-    if (keys.size() > 1 && !key_ids.ok() && !absl::IsUnimplemented(key_ids.status())) {
+    if (keys.size() > 1 && !key_ids.ok()) {
       return MakeError(
           absl::StatusCode::kUnavailable,
           "{} does not answer ({}), and may lack the newest key of cluster_key_file; start "

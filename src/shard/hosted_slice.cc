@@ -60,8 +60,7 @@ void HostedSlice::SendEgress(Bytes packet, tunnel::TransitHistory history) {
   if (const store::SliceRecord& record = replica_.GetRecord();
       context_.uplink_report.HasFlag(kSilentFlag) && record.buddy) {
     const replication::PeerLink link = context_.GetPeerLink(record.id, record.buddy->shard);
-    // A buddy that runs 0.5.0 reports no probes, and would drop the packet.
-    if (link.is_up && link.uplink.probe_count > 0 && !link.uplink.HasFlag(kSilentFlag)) {
+    if (link.is_up && !link.uplink.HasFlag(kSilentFlag)) {
       const store::ShardRegistration& buddy =
           *context_.peers.FindRegistration(*context_.cluster_state, record.buddy->shard);
       const Time buddy_time =

@@ -18,6 +18,8 @@ namespace shardnat::slice {
 inline constexpr uint8_t kVersionFloorRecordType = nat::kRecordTypeLimit;
 inline constexpr uint8_t kReferralRecordType = nat::kRecordTypeLimit + 1;
 inline constexpr uint8_t kClosureRecordType = nat::kRecordTypeLimit + 2;
+inline constexpr uint8_t kVmLocationRecordType = nat::kRecordTypeLimit + 3;
+inline constexpr uint8_t kRateBucketRecordType = nat::kRecordTypeLimit + 4;
 
 // Writes `type` and `message`, which must fit, to `output`. Returns the size.
 inline size_t WriteRecord(uint8_t type, const google::protobuf::MessageLite& message,

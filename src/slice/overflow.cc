@@ -164,7 +164,6 @@ void Overflow::HandleRecoveryPage(SliceId source, const proto::RecoveryPage& pag
   table_.RaiseVersionFloor(page.version_floor());
   if (!HasCurrentMap()) context_.output.RequestMap(table_.GetVersionFloor());
   for (const proto::Flow& flow : page.orphans()) AdoptOrphan(source, DecodeFlow(flow));
-  if (referrals_.IsComplete()) return;  // Release 0.5.0 lists the other flows in any case.
   for (const proto::Flow& flow : page.flows()) {
     referrals_.Add(DecodeFlow(flow), {source, TakeNextId()}, log_);
     context_.activity.Add(Activity::kReferralRecovered);

@@ -38,7 +38,7 @@ void RateBuckets::LogChanges(Time now, replication::Log& log) {
       bucket.set_tenant(ToNumber(tenant));
       bucket.set_refill_delay_ns((std::max(GetFullTime(tenant), now) - now) / 1ns);
     }
-    LogRecord(kReferralRecordType, record, log);
+    LogRecord(kRateBucketRecordType, record, log);
   }
 }
 

@@ -20,7 +20,7 @@ class RateBuckets {
   // Leaves the changes for a later call while `log` admits nothing.
   void LogChanges(Time now, replication::Log& log);
 
-  // `bytes` are a log record or a snapshot chunk of kReferralRecordType.
+  // `bytes` are a log record or a snapshot chunk of kRateBucketRecordType.
   absl::Status ApplyRecord(Time now, Bytes bytes);
 
  private:

@@ -72,11 +72,9 @@ ReplicatedTable::ReplicatedTable(const SliceContext& context, Random random, Tim
 absl::Status ReplicatedTable::ApplyRecord(Time now, Bytes bytes,
                                           replication::RecordPosition position) {
   const uint8_t type = bytes.empty() ? 0 : bytes.front();
-  if (type == kReferralRecordType) {
-    RETURN_IF_ERROR(ApplyVmLocations(bytes, context_.output));
-    RETURN_IF_ERROR(rate_buckets_.ApplyRecord(now, bytes));
-    return referrals_.ApplyRecord(bytes);
-  }
+  if (type == kReferralRecordType) return referrals_.ApplyRecord(bytes);
+  if (type == kVmLocationRecordType) return ApplyVmLocations(bytes, context_.output);
+  if (type == kRateBucketRecordType) return rate_buckets_.ApplyRecord(now, bytes);
   if (type == kClosureRecordType) return closure_.ApplyRecord(now, bytes);
   if (type != kVersionFloorRecordType) {
     return nat_.applier().ApplyRecord(now, bytes, position);

@@ -35,7 +35,7 @@ class VmLocationReader : public replication::SnapshotReader {
     const size_t count = std::min(kMaxVmsPerChunk, unread_vms_.size());
     const auto record = DescribeLocations(worker_, std::span(unread_vms_).last(count));
     unread_vms_.resize(unread_vms_.size() - count);
-    return WriteRecord(kReferralRecordType, record, chunk);
+    return WriteRecord(kVmLocationRecordType, record, chunk);
   }
 
  private:
@@ -46,7 +46,7 @@ class VmLocationReader : public replication::SnapshotReader {
 }  // namespace
 
 replication::LogIndex LogVmLocation(const SliceOutput& worker, VmId vm, replication::Log& log) {
-  return LogRecord(kReferralRecordType, DescribeLocations(worker, {&vm, 1}), log);
+  return LogRecord(kVmLocationRecordType, DescribeLocations(worker, {&vm, 1}), log);
 }
 
 std::unique_ptr<replication::SnapshotReader> StartVmLocationSnapshot(const SliceOutput& worker,

@@ -15,7 +15,7 @@ replication::LogIndex LogVmLocation(const SliceOutput& worker, VmId vm, replicat
 // `worker` must outlive the reader.
 std::unique_ptr<replication::SnapshotReader> StartVmLocationSnapshot(const SliceOutput& worker,
                                                                      std::vector<VmId> vms);
-// `bytes` are any record of kReferralRecordType.
+// `bytes` are a log record or a snapshot chunk of kVmLocationRecordType.
 absl::Status ApplyVmLocations(Bytes bytes, SliceOutput& worker);
 
 }  // namespace shardnat::slice

@@ -1,8 +1,6 @@
 """The documented key rotation, with nodes that reload one at a time."""
 
-import http.server
 import itertools
-import threading
 
 import pytest
 
@@ -166,21 +164,3 @@ def test_refresh_is_refused_while_a_shard_rejects_the_token(cluster):
     use_wrong_token(cluster, ["shard-3"])
     result = cluster.run("vm", "refresh", check=False)
     assert result.returncode == 1 and "shard-3 does not answer" in result.stderr
-
-
-def test_refresh_accepts_a_router_of_a_release_that_lists_no_keys(cluster, cleanup):
-    class OldRouter(http.server.BaseHTTPRequestHandler):
-        def do_GET(self):
-            self.send_response(404)
-            self.end_headers()
-            self.wfile.write(b'{"code": 12, "error": "no handler"}')  # As 0.5.0 answers.
-
-    cluster.run("key", "add", get_cluster_key_path(cluster))
-    distribute_keys(cluster, list_node_names(cluster))
-    with cluster.enter_namespace("operator"):
-        server = cleanup.enter_context(http.server.HTTPServer(("127.0.0.1", 0), OldRouter))
-    threading.Thread(target=server.serve_forever).start()
-    cleanup.callback(server.shutdown)
-    with open(cluster.state_directory / "operator.toml", "a") as file:
-        file.write(f'\n[[nodes]]\nid = "router-9"\nadmin = "127.0.0.1:{server.server_port}"\n')
-    cluster.run("vm", "refresh")
