@@ -18,6 +18,7 @@ function(shardnat_add_bpf_program library function)
     # The peephole pass of clang 14 can delete a shift that has other uses, and then crashes.
     COMMAND "${BPF_COMPILER}" -target bpf -mcpu=v3 -std=c++20 -O2 -g -Wall -Wextra -Werror
             -fno-exceptions -fno-rtti -fno-strict-aliasing -mllvm -inline-threshold=100000
+            -mllvm -inline-cold-callsite-threshold=100000
             -mllvm -disable-bpf-peephole
             -D__x86_64__ -D_GNU_SOURCE -nostdlibinc ${system_directories} "-I${PROJECT_SOURCE_DIR}/src"
             "-I${PROJECT_SOURCE_DIR}"

@@ -46,7 +46,7 @@ class ShardFailureTest : public testing::TestWithParam<Failure> {
 
   void DelayAnnouncements(Node shard) {
     const auto is_of_link = [](const Message& message) {
-      return message.datagram.front() != tunnel::kVersion;
+      return !tunnel::IsTunnelDatagram(message.datagram);
     };
     sim_.network().ImpairMessages({.from = {shard}, .to = {kAllRouters}, .filter = is_of_link},
                                   {.delay = 20ms});

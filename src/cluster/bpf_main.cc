@@ -13,9 +13,9 @@ SHARDNAT_BPF_ARRAY(ports, shardnat::cluster::SwitchPort);
 namespace shardnat::cluster {
 namespace {
 
-// The start of an Ethernet frame. If it is IPv4 without options, the last byte is the first of a
+// The start of an Ethernet frame. If it is IPv4 without options, the last two bytes start a
 // UDP payload. A shorter frame, such as a last fragment, is padded with zeros.
-using FrameHeaders = std::array<uint8_t, bpf::kDatagramOffset + 1>;
+using FrameHeaders = std::array<uint8_t, bpf::kDatagramOffset + 2>;
 
 uint64_t ApplyRules(const SwitchPort& source, uint32_t destination_number, const uint8_t* frame) {
   const uint16_t source_port = Load16(frame + bpf::kUdpOffset + packet::kSourcePortOffset);
@@ -29,7 +29,8 @@ uint64_t ApplyRules(const SwitchPort& source, uint32_t destination_number, const
     if (tunnel::LoadShared(rule.cut) != kNoCut && rule.destination_number == destination_number &&
         rule.source_ports.Contains(source_port) &&
         rule.destination_ports.Contains(destination_port) &&
-        (!rule.excludes_tunnel || frame[bpf::kDatagramOffset] != tunnel::kVersion)) {
+        (!rule.excludes_tunnel ||
+         !tunnel::IsTunnelDatagram(frame + bpf::kDatagramOffset, frame + sizeof(FrameHeaders)))) {
       interface_index = rule.relay_interface_index;
       if (interface_index == 0) break;
     }

@@ -34,7 +34,7 @@ class RouteFinder {
       return;
     }
     const auto hop = LoadUnaligned<tunnel::HopHeader>(datagram);
-    if (hop.version != tunnel::kVersion) return;
+    if (!hop.HasKnownFormat()) return;
     if (hop.type == Type::kEcho) verdict_.outcome = Outcome::kPassedToKernel;
     verdict_.is_probe = hop.type == Type::kProbe;
     if (!tunnel::IsAddressedToSlice(hop.type)) return;
@@ -73,11 +73,11 @@ class RouteFinder {
     }
     const auto hash = static_cast<uint32_t>(MixBits(flow_key) >> 32);
     verdict_.source_port = tunnel::GetSourcePort(hash);
-    verdict_.hop = {.type = hop.type,
-                    .flags = hop.flags,
+    verdict_.hop = {.flags = hop.flags,
                     .slice = hop.slice,
                     .path = router_.settings.path,
                     .age_us = hop.age_us};
+    verdict_.hop.SetType(hop.type);
     verdict_.route = GetRoute(hop.slice);
     if (hop.slice == tunnel::kAnySlice) SelectFallbackSlice(hop.type, hash);
     const auto detour = LoadWord<Route>(router_.detour);

@@ -75,7 +75,7 @@ class TestShard : public wire::TestPeer {
         sender_.Send({&echo, 1});
       } else if (outcome == fastpath::Counter::kPassedToKernel) {
         if (is_worker_running_) TestPeer::Receive(now, {&datagram, 1});
-      } else if (Type{datagram.bytes[1]} != Type::kProbe &&
+      } else if (Type{datagram.bytes[offsetof(HopHeader, type)]} != Type::kProbe &&
                  (is_worker_running_ || outcome != fastpath::Counter::kPassedToWorker)) {
         arrivals.push_back({*tunnel::ReadHeader<HopHeader>(datagram.bytes),
                             {datagram.bytes.begin() + sizeof(HopHeader), datagram.bytes.end()},
@@ -478,7 +478,7 @@ TEST_F(RouterTest, InvalidDatagramsAreDroppedAndCounted) {
     SendDatagram({.type = type, .slice = kSlice});
   }
   SendDatagram({.version = 3, .slice = kSlice});
-  InjectDatagram({tunnel::kVersion});
+  InjectDatagram({0, HopHeader::kGeneveFlags});
   InjectDatagram({});
   SendDatagram({.slice = kSlice, .age_us = 900'001});
   SendDatagram({.type = Type::kEcho});
@@ -492,7 +492,7 @@ TEST_F(RouterTest, InvalidDatagramsAreDroppedAndCounted) {
 
 TEST_F(RouterTest, AlteredEchoConfirmsNothing) {
   network_.SetFilter([&](wire::TestNetwork::Transmission& transmission) {
-    if (transmission.source == owner_->endpoint && transmission.bytes[0] == tunnel::kVersion) {
+    if (transmission.source == owner_->endpoint && tunnel::IsTunnelDatagram(transmission.bytes)) {
       transmission.bytes.back() ^= 1;
     }
     return true;

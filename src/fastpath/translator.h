@@ -30,12 +30,13 @@ class Translator {
 
   // Takes the untrusted payload of a datagram for a tunnel port.
   void ProcessDatagram(uint8_t* datagram, const uint8_t* end) {
-    if (datagram + 1 <= end && datagram[0] != tunnel::kVersion) {
+    if (!tunnel::IsTunnelDatagram(datagram, end)) {
       verdict_.outcome = Counter::kPassedToKernel;  // The control links share the port.
       return;
     }
     if (datagram + sizeof(tunnel::HopHeader) > end) return;
     const auto hop = LoadUnaligned<tunnel::HopHeader>(datagram);
+    if (!hop.HasKnownFormat()) return;
     if (hop.type == tunnel::Type::kProbe) {
       verdict_.is_probe = true;
       return;
@@ -95,7 +96,7 @@ class Translator {
       return Counter::kUnauthenticDatagram;
     }
     if (header.stamp.type != tunnel::Type::kOutbound ||
-        header.mac != tunnel::ComputePacketMac(match_.location.key, header.stamp, ip_header, end)) {
+        !tunnel::IsPacketAuthentic(match_.location.key, header, ip_header, end)) {
       return Counter::kUnauthenticDatagram;
     }
     if (IsUnusableCopy(ip_header, end)) return Counter::kUnusableCopy;
@@ -346,7 +347,7 @@ class Translator {
 
   void WriteDeliveryHeader(const uint8_t* ip_header, const uint8_t* end) {
     tunnel::AttachedHeader& header = verdict_.delivery;
-    header.hop.type = tunnel::Type::kDelivery;
+    header.hop.SetType(tunnel::Type::kDelivery);
     header.hop.slice = slice_id_;
     header.attachment = match_.location.attachment;
     header.stamp = MakeStamp(shard_, now_ns_);

@@ -59,7 +59,8 @@ void HostOutput::SendOnPath(Time now, const fastpath::VmLocation& vm, MessageTyp
     tunnel::AppendAttachedDatagram(
         type == MessageType::kPacket ? tunnel::Type::kDelivery : tunnel::Type::kShardMessage,
         header, vm.key, body, buffer);
-    if (relay_endpoint) AppendBytes(wire::EncodeRecord(vm.inside_address), buffer);
+    if (relay_endpoint && type != MessageType::kPacket)
+      AppendBytes(wire::EncodeRecord(vm.inside_address), buffer);
   };
   batch_.AddDatagram(relay_endpoint.value_or(vm.attachment.GetHostEndpoint()),
                      SocketIndex::kPrimary, append_datagram);

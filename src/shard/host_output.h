@@ -13,8 +13,9 @@
 namespace shardnat::shard {
 
 // Sends one worker's datagrams to hosts, on the paths that its HostMonitor selects, and is the
-// relay for other shards. A datagram travels to a relay unchanged, but followed by the VM's inside
-// address, from which the relay derives its key.
+// relay for other shards. A datagram travels to a relay unchanged. A message is followed by the
+// VM's inside address, from which the relay derives its key. A packet has that address as its
+// destination.
 //
 // All of them, and the XDP program's deliveries, leave from the worker's own port. So they take the
 // one ECMP path to the host that the probes test. See journal/delivery-paths.md.

@@ -35,25 +35,32 @@ class HostOutputTest : public testing::Test {
   const fastpath::TestFlow flow_{0, packet::Protocol::kUdp};
 };
 
-TEST_F(HostOutputTest, RelaysOnlyAnAuthenticDeliveryToItsOwnHost) {
-  const Buffer delivery = BuildDatagram(tunnel::Type::kDelivery, tunnel::MessageType::kPacket,
-                                        flow_.BuildInboundPacket());
-  Buffer relayed = delivery;
-  relayed.resize(delivery.size() + sizeof(Ipv4Address));
-  StoreUnaligned(&relayed[delivery.size()], flow_.binding.inside_address);
-  worker_.ReceiveDatagram(relayed);
-  ASSERT_EQ(worker_.sent_datagrams.size(), 1);
-  EXPECT_EQ(worker_.sent_datagrams[0], std::pair(flow_.attachment.GetHostEndpoint(), delivery));
+TEST_F(HostOutputTest, RelaysOnlyAnAuthenticDatagramToItsOwnHost) {
+  const auto reply = packet::BuildPacket({.destination = flow_.binding.GetInsideEndpoint()});
+  for (const bool is_message : {false, true}) {
+    const Buffer original =
+        is_message ? BuildDatagram(tunnel::Type::kShardMessage, tunnel::MessageType::kMapChunk,
+                                   AsBytes("map"))
+                   : BuildDatagram(tunnel::Type::kDelivery, tunnel::MessageType::kPacket, reply);
+    Buffer relayed = original;
+    if (is_message) {
+      relayed.resize(original.size() + sizeof(Ipv4Address));
+      StoreUnaligned(&relayed[original.size()], flow_.binding.inside_address);
+    }
+    worker_.ReceiveDatagram(relayed);
+    ASSERT_EQ(worker_.sent_datagrams.size(), 1);
+    EXPECT_EQ(worker_.sent_datagrams[0], std::pair(flow_.attachment.GetHostEndpoint(), original));
 
-  for (size_t size = 1; size < relayed.size(); ++size) {
-    worker_.ReceiveDatagram({relayed.data(), relayed.data() + size});
-    EXPECT_TRUE(worker_.sent_datagrams.empty()) << size;
+    for (size_t size = 1; size < relayed.size(); ++size) {
+      worker_.ReceiveDatagram({relayed.data(), relayed.data() + size});
+      EXPECT_TRUE(worker_.sent_datagrams.empty()) << size;
+    }
+    const uint64_t drop_count = worker_.CountDrops("unauthentic_datagram");
+    ++relayed[offsetof(AttachedHeader, attachment) + offsetof(tunnel::AttachmentId, host_address)];
+    worker_.ReceiveDatagram(relayed);
+    EXPECT_TRUE(worker_.sent_datagrams.empty());
+    EXPECT_EQ(worker_.CountDrops("unauthentic_datagram"), drop_count + 1);
   }
-  const uint64_t drop_count = worker_.CountDrops("unauthentic_datagram");
-  ++relayed[offsetof(AttachedHeader, attachment) + offsetof(tunnel::AttachmentId, host_address)];
-  worker_.ReceiveDatagram(relayed);
-  EXPECT_TRUE(worker_.sent_datagrams.empty());
-  EXPECT_EQ(worker_.CountDrops("unauthentic_datagram"), drop_count + 1);
 }
 
 TEST_F(HostOutputTest, CapturedEchoDoesNotReviveASilentHost) {

@@ -145,7 +145,7 @@ std::optional<SliceInput> PacketInput::DecodeLookup(const tunnel::SliceMessageHe
   return SliceInput{Kind::kOutboundPacket,
                     {lookup->header.vm, lookup->header.tenant, lookup->header.map_version,
                      header.hop.slice, lookup->route, lookup->route_length, header.lookup_flags,
-                     header.hop_count, history, lookup->marks},
+                     header.hop_count, history, lookup->marks, header.is_split != 0},
                     lookup->packet};
 }
 
@@ -201,11 +201,18 @@ std::optional<SliceInput> PacketInput::AnswerHostMessage(Time now, Bytes datagra
 }
 
 void PacketInput::RelayToHost(Duration wait_time, Bytes datagram) {
-  constexpr size_t kOverhead = sizeof(AttachedHeader) + sizeof(Ipv4Address);  // See HostOutput.
   auto header = tunnel::ReadHeader<AttachedHeader>(datagram);
-  if (!header || datagram.size() < kOverhead) return drops_.Add(ShardDrop::kMalformedDatagram);
-  const Bytes body = datagram.subspan(sizeof(AttachedHeader), datagram.size() - kOverhead);
-  if (!Authenticate(*header, LoadUnaligned<Ipv4Address>(body.data() + body.size()), body)) return;
+  if (!header) return drops_.Add(ShardDrop::kMalformedDatagram);
+  Bytes body = datagram.subspan(sizeof(AttachedHeader));
+  const bool is_packet = header->hop.type == Type::kDelivery;  // See HostOutput.
+  if (is_packet ? IsTruncated(body) : body.size() < sizeof(Ipv4Address)) {
+    return drops_.Add(ShardDrop::kMalformedDatagram);
+  }
+  if (!is_packet) body = body.first(body.size() - sizeof(Ipv4Address));
+  const Ipv4Address inside_address = is_packet
+                                         ? ipv4::GetDestinationAddress(body)
+                                         : LoadUnaligned<Ipv4Address>(body.data() + body.size());
+  if (!Authenticate(*header, inside_address, body)) return;
   header->hop.age_us += std::chrono::ceil<std::chrono::microseconds>(wait_time).count();
   hosts_.RelayToHost(*header, body);
 }

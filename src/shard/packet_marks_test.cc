@@ -73,6 +73,7 @@ TEST_F(PacketMarksTest, LookupOfAFullPacketIsFragmentedOnlyIfItsHeaderIsLong) {
   for (const StoredInput& fragment : fragments) {
     EXPECT_EQ(fragment.GetView().header.route, input.header.route);
     EXPECT_EQ(fragment.GetView().header.marks, numbered_);
+    EXPECT_TRUE(fragment.GetView().header.is_split);
     size += fragment.GetView().bytes.size() - packet::ipv4::kMinHeaderSize;
   }
   EXPECT_EQ(size, bytes.size());

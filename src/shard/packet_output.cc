@@ -102,10 +102,13 @@ void PacketOutput::SendToSlice(Time now, const SliceInput& input, std::optional<
                                   packet.route_length,
                                   packet.marks},
                                  header);
-  // A connection number or a long route can leave less room than the tunnel's MTU.
-  SendPacketMessage(
-      now, *next_hop, header, prefix, input.bytes,
-      config_.slice.nat.tunnel_mtu + tunnel::kMaxHeaderSize - sizeof(header) - prefix.size());
+  // A connection number, a referral or a long route can leave less room than the tunnel's MTU.
+  const size_t mtu =
+      config_.slice.nat.tunnel_mtu + tunnel::kMaxHeaderSize - sizeof(header) - prefix.size();
+  header.is_split =
+      packet.is_split || (input.bytes.size() > mtu &&
+                          packet::ParsePacket(input.bytes).kind != packet::PacketKind::kFragment);
+  SendPacketMessage(now, *next_hop, header, prefix, input.bytes, mtu);
 }
 
 void PacketOutput::SendPacketMessage(Time now, Endpoint next_hop,

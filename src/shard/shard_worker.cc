@@ -31,7 +31,7 @@ ShardWorker::ShardWorker(const ShardConfig& config, Incarnation incarnation, int
 void ShardWorker::Receive(Time now, std::span<const Datagram> datagrams) {
   context_.now = now;
   for (const Datagram& datagram : datagrams) {
-    if (!datagram.bytes.empty() && datagram.bytes.front() == tunnel::kVersion) {
+    if (tunnel::IsTunnelDatagram(datagram.bytes)) {
       context_.data_path.ReceiveDatagram(now, datagram);
     } else {
       context_.links.Receive(now, {&datagram, 1});

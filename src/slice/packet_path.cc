@@ -71,6 +71,7 @@ void PacketPath::HandleFragment(Time now, TransitPacket& packet) {
   std::optional<packet::StoredPacket> whole = ReassemblePacket(now, context_, sessions_, packet);
   if (!whole) return;
   packet.view = whole->GetView();
+  if (std::exchange(packet.header.is_split, false)) packet.view.fragment_size = 0;
   ProcessPacket(now, packet);
 }
 

@@ -21,6 +21,7 @@ struct PacketHeader {
   uint8_t hop_count = 0;  // The number of slices that have passed the packet on.
   tunnel::TransitHistory history{};
   tunnel::PacketMarks marks{};
+  bool is_split = false;    // The packet is a fragment only because it did not fit in a lookup.
   bool has_credit = false;  // From this worker's fast path. See fastpath::AdmissionCredits.
 };
 

@@ -54,13 +54,14 @@ class DatagramTest : public testing::Test {
       .stamp = {.send_time = 1000, .map_version = 2}};
 };
 
-TEST_F(DatagramTest, PacketMacCoversAllHeadersAndNoPayload) {
+TEST_F(DatagramTest, PacketMacCoversTheHeadersButNoOutboundChecksumOrPayload) {
   packet::PacketSpec spec{.source = kInside, .destination = kRemote, .payload = "0123456789"};
-  ExpectBodyCoverage(Type::kOutbound, BuildPacket(spec), 40);
+  ExpectBodyCoverage(Type::kOutbound, BuildPacket(spec), 36);
+  ExpectBodyCoverage(Type::kDelivery, BuildPacket(spec), 40);
   spec.protocol = Protocol::kUdp;
   ExpectBodyCoverage(Type::kDelivery, BuildPacket(spec), 28);
   spec.ip_options.assign(8, 1);
-  ExpectBodyCoverage(Type::kOutbound, BuildPacket(spec), 36);
+  ExpectBodyCoverage(Type::kOutbound, BuildPacket(spec), 32);
 }
 
 TEST_F(DatagramTest, PacketMacCoversTheQuoteOfAnIcmpError) {
@@ -75,7 +76,7 @@ TEST_F(DatagramTest, PacketMacCoversTheQuoteOfAnIcmpError) {
 
 TEST_F(DatagramTest, PacketMacIsTheSipHashOfTheStampAndTheHeaders) {
   for (const auto& [protocol, size] :
-       {std::pair(Protocol::kTcp, 40), std::pair(Protocol::kUdp, 28)}) {
+       {std::pair(Protocol::kTcp, 36), std::pair(Protocol::kUdp, 24)}) {
     const auto bytes = packet::BuildPacket(
         {.protocol = protocol, .source = kInside, .destination = kRemote, .payload = "payload"});
     Buffer message(sizeof(Stamp));
@@ -139,6 +140,40 @@ TEST_F(DatagramTest, ProbeCannotPassForItsEcho) {
   EXPECT_FALSE(is_accepted(datagram));
   SignAsEcho(key_.probe_key, datagram.data());
   EXPECT_TRUE(is_accepted(datagram));
+}
+
+TEST_F(DatagramTest, EveryTypeIsAGeneveDatagramWhoseOptionEndsAtItsBody) {
+  const auto bytes = packet::BuildPacket({.source = kInside, .destination = kRemote});
+  const auto expect_geneve = [&](const Buffer& datagram, uint16_t protocol, size_t body_offset) {
+    EXPECT_EQ(8 + 4 * datagram[0], body_offset);
+    EXPECT_EQ(datagram[1], 0x40);
+    EXPECT_EQ(Load16(&datagram[2]), protocol);
+    EXPECT_EQ(datagram[7], 0);
+    EXPECT_GE(Load16(&datagram[8]), 0xff00);
+    EXPECT_GE(datagram[10], 0x80);
+    EXPECT_EQ(12 + 4 * datagram[11], body_offset);
+  };
+  for (const Type type : {Type::kOutbound, Type::kDelivery})
+    expect_geneve(BuildDatagram(type, bytes), 0x0800, sizeof(AttachedHeader));
+  for (const Type type : {Type::kHostMessage, Type::kShardMessage})
+    expect_geneve(BuildDatagram(type, bytes), 0x88b5, sizeof(AttachedHeader));
+  std::array<Buffer, 3> datagrams;
+  AppendInboundDatagram({}, bytes, datagrams[0]);
+  AppendSliceMessage({}, key_, bytes, datagrams[1]);
+  AppendProbe(PathIndex{1}, 99, key_.id, key_.probe_key, datagrams[2]);
+  expect_geneve(datagrams[0], 0x0800, sizeof(HopHeader));
+  expect_geneve(datagrams[1], 0x88b5, sizeof(HopHeader));
+  expect_geneve(datagrams[2], 0x88b5, sizeof(HopHeader));
+}
+
+TEST_F(DatagramTest, GeneveDatagramWithAnotherOptionIsRejected) {
+  const Buffer original = BuildDatagram(Type::kHostMessage, {});
+  ASSERT_TRUE(IsAccepted(original));
+  for (const size_t offset : {offsetof(HopHeader, option_class), offsetof(HopHeader, version)}) {
+    Buffer datagram = original;
+    ++datagram[offset];
+    EXPECT_FALSE(IsAccepted(datagram));
+  }
 }
 
 TEST(KeysTest, DifferentKeysWithOneIdAreRefused) {

@@ -4,73 +4,15 @@
 // A struct's wire form is its memory, so integers are little-endian. BPF programs include this.
 
 #include <array>
-#include <bit>
 #include <cstddef>
 #include <cstdint>
 
 #include "base/address_types.h"
 #include "base/id_types.h"
+#include "tunnel/hop_header.h"
 #include "tunnel/packet_marks.h"
 
 namespace shardnat::tunnel {
-
-static_assert(std::endian::native == std::endian::little);
-
-// The first byte of every datagram. It differs from that of the control links on the same ports.
-inline constexpr uint8_t kVersion = 0x81;
-
-enum class Type : uint8_t {
-  // To a slice, through the fabric.
-  kOutbound,      // AttachedHeader and a VM's packet.
-  kHostMessage,   // AttachedHeader and a message, such as a map request.
-  kInbound,       // HopHeader and a packet from the internet. Only routers send it.
-  kSliceMessage,  // SliceMessageHeader and a message or a relayed packet of another slice.
-  // From a shard to a host, directly or through another shard. See shard/host_output.h.
-  kDelivery,      // AttachedHeader and a translated packet.
-  kShardMessage,  // AttachedHeader and a message, such as a redirect or a part of the map.
-  // To a next hop, and back.
-  kProbe,
-  kEcho,
-};
-
-constexpr bool IsAddressedToSlice(Type type) { return type <= Type::kSliceMessage; }
-
-// The destination of a datagram from a host that has no placement map.
-inline constexpr SliceId kAnySlice{0xffff};
-
-// A path leads from a sender that keeps copies to one of its next hops. The sender divides the
-// path's datagrams into rounds and ends each round with a probe. See tunnel/round_counters.h.
-enum class PathIndex : uint16_t {};
-inline constexpr PathIndex kFirstRouterPath{0xfe00};  // The paths of hosts are below it.
-inline constexpr PathIndex kNoPath{0xffff};           // The sender keeps no copy.
-using Round = uint32_t;
-inline constexpr uint8_t kPacketClassCount = 32;
-
-// Starts every datagram. It is not authenticated, because each hop rewrites it.
-struct HopHeader {
-  // The datagram is a replayed copy, so it is never replayed again. A delivery inherits the flag.
-  static constexpr uint8_t kCopyFlag = 0x01;
-  // A router has passed the datagram to another router, which must not pass it on to a third.
-  static constexpr uint8_t kDetourFlag = 0x80;
-  // The other bits count the routers and shards that have kept a copy of the packet. A lookup can
-  // restart any number of times, so only this count bounds the packet's duplicates.
-  static constexpr uint8_t kKeptCopyUnit = 0x02;
-  static constexpr uint8_t kMaxKeptCopyCount = 17;
-
-  bool IsCopy() const { return (flags & kCopyFlag) != 0; }
-  uint8_t GetKeptCopyCount() const { return flags % kDetourFlag / kKeptCopyUnit; }
-
-  uint8_t version = kVersion;
-  Type type = Type::kOutbound;
-  uint8_t flags = 0;
-  // Below kPacketClassCount. A sender spreads each round's datagrams over all classes.
-  uint8_t packet_class = 0;
-  SliceId slice = kAnySlice;  // The destination, or the source if the datagram is for a host.
-  PathIndex path = kNoPath;
-  Round round = 0;
-  uint32_t age_us = 0;  // The time that the datagram has spent in queues and replay buffers.
-};
-static_assert(sizeof(HopHeader) == 16);
 
 // Names one cluster key. See tunnel/keys.h.
 enum class KeyId : uint16_t {};
@@ -110,28 +52,23 @@ enum class MessageType : uint8_t {
   kMapRequest,    // See placement/map_transfer.h.
   kPathEcho,      // The body of a kPathProbe. It goes to the probe's sender, not to a slice.
   kCloseNotices,  // See tunnel/close_notice.h.
+  kAnnouncement,  // Empty. It tells one slice's owner of a new attachment.
   // In a kShardMessage.
-  kAccepted,    // Empty, or a reading of the host's send clock. These two answer kHello.
+  kAccepted,    // FlowTimeouts, or a reading of the host's send clock. These two answer kHello.
   kSuperseded,  // The VM has been detached or has moved on.
   kMapChunk,
-  // Opaque to the host. See shard/host_monitor.h. The echo goes to the port in HopHeader::round, or
-  // to the source port if that is 0, and has that port in its own. 0.5.0 ignores the field.
-  kPathProbe,
+  kPathProbe,  // Opaque to the host. See shard/host_monitor.h.
   kRedirect,   // A Redirect.
-  kCloseAcks,  // See tunnel/close_notice.h for these two.
-  kFlowTimeouts,
+  kCloseAcks,  // See tunnel/close_notice.h.
+  // A SliceId. Both replicas of that slice have the announced attachment, or the slice has no
+  // session of the VM.
+  kAnnouncementAck,
   // In a kSliceMessage.
   kLookup,         // See tunnel/lookup_message.h.
   kInboundPacket,  // Only from a replica to the owner.
   kSliceTopic,     // A TopicHeader and a message.
   kAttachment,     // An AttachmentMessage, which the receiver may not have from the store.
-  // Empty, in a kHostMessage. It tells one slice's owner of a new attachment.
-  kAnnouncement,
-  // A SliceId, in a kShardMessage. Both replicas of that slice have the announced attachment, or
-  // the slice has no session of the VM.
-  kAnnouncementAck,
-  // In a kSliceMessage. A translated packet, which the buddy sends for an owner without an uplink.
-  kEgressPacket,
+  kEgressPacket,   // A translated packet, which the buddy sends for an owner without an uplink.
 };
 
 // During a rotation, the receiver of a slice message may lack either the sender's oldest key or its
@@ -143,15 +80,38 @@ constexpr MessageType ClearAlternateKeyFlag(MessageType type) {
   return static_cast<MessageType>(ToNumber(type) & ~kAlternateKeyFlag);
 }
 
+// The payload of a large TCP packet that is signed before a NIC, or the agent, segments it.
+struct SequenceRange {
+  uint32_t first_sequence = 0;
+  uint16_t size = 0;
+  bool has_fin = false;
+};
+
 // What the sender of an AttachedHeader says about itself and the body.
 struct Stamp {
+  static constexpr uint8_t kRangeFlag = 0x01;
+  static constexpr uint8_t kRangeFinFlag = 0x02;
+
+  // These three are for a datagram with a packet. One with a connection number has no range.
+  bool HasRange() const { return (ToNumber(message_type) & kRangeFlag) != 0; }
+  SequenceRange GetRange() const {
+    return {incarnation_low_bits, ToNumber(shard), (ToNumber(message_type) & kRangeFinFlag) != 0};
+  }
+  // After AttachedHeader::SetMarks().
+  void SetRange(const SequenceRange& range) {
+    message_type = static_cast<MessageType>(ToNumber(message_type) | kRangeFlag |
+                                            (range.has_fin ? kRangeFinFlag : 0));
+    shard = ShardId{range.size};
+    incarnation_low_bits = range.first_sequence;
+  }
+
   // On the sender's clock. It is compared only with other readings of that clock.
   CoarseTime send_time = 0;
   MapVersion map_version = 0;
   Type type = Type::kOutbound;  // Authenticates HopHeader::type, and so the direction.
-  // A kOutbound datagram has PacketMarks::GetFlags() here.
+  // A kOutbound datagram has the flags above and PacketMarks::GetFlags() here.
   MessageType message_type = MessageType::kPacket;
-  // From a shard. A host stores the connection number's counter in these 48 bits.
+  // From a shard. A host stores its range or connection counter in these 48 bits.
   ShardId shard{};
   uint32_t incarnation_low_bits = 0;
 };
@@ -181,7 +141,8 @@ struct AttachedHeader {
   Stamp stamp;
   Mac mac = 0;
 };
-static_assert(sizeof(AttachedHeader) == 64);
+static_assert(sizeof(AttachedHeader) ==
+              offsetof(HopHeader, slice) + 4 * HopHeader::kLongOptionLength);
 
 // From a shard to a slice. `mac` covers HopHeader::slice and all that follows `mac`.
 struct SliceMessageHeader {
@@ -196,9 +157,9 @@ struct SliceMessageHeader {
   uint8_t route_length_and_marks = 0;  // The length, plus PacketMarks::GetFlags().
   uint8_t lookup_flags = 0;
   uint8_t hop_count = 0;
-  uint8_t reserved = 0;
+  uint8_t is_split = 0;
 };
-static_assert(sizeof(SliceMessageHeader) == 40);
+static_assert(sizeof(SliceMessageHeader) == 48);
 
 inline constexpr size_t kMaxRouteLength = 8;
 
@@ -252,14 +213,14 @@ inline constexpr Round kReportedRoundCount = 8;
 struct Probe {
   static constexpr uint8_t kUnhealthyRouteFlag = 0x01;  // Some slice has no healthy path.
   static constexpr uint8_t kFailingRouteFlag = 0x02;    // And not only because of a hold-down.
-  // The other bits count the slices without a healthy path. 0.5.0 leaves them 0.
+  // The other bits count the slices without a healthy path.
   static constexpr uint8_t kUnhealthyRouteUnit = 0x04;
   static constexpr uint8_t kMaxUnhealthyRouteCount = 0xff / kUnhealthyRouteUnit;
 
   // In `worker_lag_us`: a worker has stopped, so the shard only translates its existing sessions.
   static constexpr uint32_t kStoppedWorkerFlag = 0x8000'0000;
 
-  HopHeader hop;  // Only `version` and `type` are used.
+  HopHeader hop;  // Only its framing and `type` are used.
   Mac mac = 0;
   Round round = 0;  // The round that the probe ends.
   PathIndex path = kNoPath;
@@ -277,12 +238,13 @@ struct Probe {
   // Element i is for round `round` - i.
   std::array<RoundReport, kReportedRoundCount> rounds{};
 };
-static_assert(sizeof(Probe) == 104);
+static_assert(sizeof(Probe) == 112);
 
 // The most that precedes a packet of the tunnel's MTU: the underlay's IPv4 and UDP headers, and
 // kMaxHeaderSize.
 inline constexpr size_t kMaxOverhead = 100;
 inline constexpr size_t kMaxHeaderSize = kMaxOverhead - 28;
+static_assert(sizeof(AttachedHeader) <= kMaxHeaderSize);
 
 // The source port of a flow's datagrams, which spreads flows over ECMP paths and receive queues.
 constexpr uint16_t GetSourcePort(uint32_t flow_hash) { return 0xc000 | (flow_hash & 0x3fff); }

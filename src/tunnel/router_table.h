@@ -35,7 +35,7 @@ class RouterTable {
   // Whether the untrusted UDP payload from `datagram` to `end` is a Type::kInbound from any address
   // but that of the router whose path it names.
   bool IsForgedInbound(Ipv4Address source, const uint8_t* datagram, const uint8_t* end) const {
-    if (datagram + sizeof(HopHeader) > end || datagram[0] != kVersion ||
+    if (datagram + sizeof(HopHeader) > end || !IsTunnelDatagram(datagram, end) ||
         Type{datagram[offsetof(HopHeader, type)]} != Type::kInbound) {
       return false;
     }

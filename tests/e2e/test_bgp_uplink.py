@@ -155,6 +155,6 @@ def test_xdp_forwards_replies_from_the_uplink_and_drops_tunnel_datagrams(cluster
 
     address = cluster.describe_node("router-0")["address"]
     cluster.run_in(BORDER, "ip", "route", "add", address, "via", border.addresses["router-0"])
-    cluster.create_socket(BORDER, socket.SOCK_DGRAM).sendto(b"\x81" + bytes(99), (address, 7401))
+    cluster.create_socket(BORDER, socket.SOCK_DGRAM).sendto(bytes(100), (address, 7401))
     wait_until(lambda: sum_router_values("drops", "datagram_from_uplink") == 1,
                "the router drops the datagram")

@@ -99,10 +99,10 @@ def test_status_warns_of_a_lossy_router_until_its_hold_down_ends(cluster, traffi
     def has_warning():
         return "router-0: impaired" in cluster.run("status").stdout
 
-    # The first two bytes of an echo are the tunnel's version and its type.
+    # Bytes 1 and 4 of an echo are its Geneve flags and its type.
     cluster.run_in("router-0", "nft", "-f", "-", input="""table ip loss { chain input {
         type filter hook input priority 0
-        udp dport 7400 @th,64,16 0x8107 numgen random mod 5 0 drop
+        udp dport 7400 @th,72,8 0x40 @th,96,8 7 numgen random mod 5 0 drop
     }; }\n""")
     BorderRouter(cluster).wait_for_next_hops(["router-1"])
     cluster.run_in("router-0", "nft", "delete", "table", "ip", "loss")

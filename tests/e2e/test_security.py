@@ -12,8 +12,8 @@ from harness.waiting import wait_until
 
 SECRET_PATTERN = re.compile("[0-9a-f]{64}")
 ETH_P_ALL = 3
-TUNNEL_FIELD_OFFSETS = {"vm": 16, "tenant": 24, "move_counter": 28, "host_address": 32,
-                        "inside_port": 85}
+TUNNEL_FIELD_OFFSETS = {"vm": 24, "tenant": 32, "move_counter": 36, "host_address": 40,
+                        "inside_port": 93}
 LINK_DATA_PREFIX = bytes([5, 2])  # kProtocolVersion and DatagramType::kData.
 LINK_COUNTER_BYTES = slice(40, 48)
 

@@ -7,7 +7,7 @@ import pytest
 from harness.waiting import wait_until
 
 # The type is that of a tunneled reply. The datagram is fragmented, so XDP leaves it to the kernel.
-DATAGRAM = bytes([0x81, 2]) + bytes(2000)
+DATAGRAM = bytes.fromhex("04400800 02000000 ff538203") + bytes(2000)
 
 
 @pytest.mark.parametrize("is_configured", [True, False])

@@ -56,10 +56,10 @@ def test_shards_run_in_generic_mode_on_a_device_without_xdp(start_cluster, start
 def test_shard_that_no_router_reaches_gives_up_its_slices(start_cluster):
     cluster = start_cluster(shards=3, hosts=1, tenants=1)
     attach_echo_program(cluster)  # The firewall sees nothing that the shard's own program takes.
-    # The first byte of a tunnel datagram is the version, and the second its type.
+    # Bytes 1 and 4 of a tunnel datagram are its Geneve flags and its type.
     cluster.run_in(SHARD, "nft", "--file", "-", input=f"""
         table ip test {{ chain input {{ type filter hook input priority 0;
-            meta l4proto udp @th,72,8 {PROBE_TYPE} drop; }}; }}""")
+            meta l4proto udp @th,72,8 0x40 @th,96,8 {PROBE_TYPE} drop; }}; }}""")
     cluster.wait_until_healthy(without=[SHARD], timeout_s=10)
     assert any(row["kind"] == "shard_not_ready" and SHARD in row["nodes"]
                for row in cluster.get_status()["problems"])

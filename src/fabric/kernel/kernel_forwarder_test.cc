@@ -155,9 +155,9 @@ class EquivalenceTest : public KernelForwarderTest, public testing::WithParamInt
 
   Buffer DrawDatagram() {
     const HopHeader hop{
-        .version = DrawChance(30) ? uint8_t{3} : tunnel::kVersion,
         .type = DrawChance(2) ? Type::kOutbound : static_cast<Type>(random_.DrawBelow(10)),
         .flags = static_cast<uint8_t>(DrawChance(4) ? random_() : 0),
+        .version = DrawChance(30) ? uint8_t{3} : tunnel::kVersion,
         .slice = DrawChance(20) ? tunnel::kAnySlice
                                 : static_cast<SliceId>(random_.DrawBelow(kSliceCount + 30)),
         .path = DrawChance(2) ? tunnel::GetRouterPath(kPeer)

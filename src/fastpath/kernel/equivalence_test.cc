@@ -129,6 +129,7 @@ class EquivalenceTest : public os::NetworkNamespaceFixture,
     const bool is_outbound = DrawChance(2);
     PacketBuffer bytes =
         is_outbound ? flow.BuildOutboundPacket(DrawSpec()) : flow.BuildInboundPacket(DrawSpec());
+    const auto range = tunnel::GetSequenceRange(packet::ParsePacket(bytes));
     CorruptHeaders(bytes, ipv4::kMinHeaderSize + tcp::kMinHeaderSize);
     if (DrawChance(2) && ipv4::GetHeaderSize(bytes.data()) == ipv4::kMinHeaderSize) {
       packet::StoreIpChecksum(bytes.data());
@@ -136,6 +137,12 @@ class EquivalenceTest : public os::NetworkNamespaceFixture,
     if (!is_outbound && DrawChance(2)) return {bytes, /*is_datagram=*/false};
     input.bytes = is_outbound ? flow.EncapsulateOutbound(bytes, round_ - random_.DrawBelow(20))
                               : flow.EncapsulateInbound(bytes);
+    if (is_outbound && range && bytes.size() >= tunnel::kRangeHeadersSize && DrawChance(2)) {
+      auto header = LoadUnaligned<tunnel::AttachedHeader>(input.bytes.data());
+      header.stamp.SetRange(*range);
+      header.mac = tunnel::ComputeRangeMac(flow.GetLocation().key, header.stamp, bytes.data());
+      StoreUnaligned(input.bytes.data(), header);
+    }
     auto hop = *tunnel::ReadHeader<tunnel::HopHeader>(input.bytes);
     hop.path = kPath;
     hop.round = round_ + 1;
