@@ -130,14 +130,6 @@ absl::Status Object::AttachTo(const std::string& interface_name) const {
                   interface_name));
 }
 
-absl::StatusOr<uint32_t> GetAttachedProgramId(const std::string& interface_name) {
-  ASSIGN_OR_RETURN(const int index, FindInterfaceIndex(interface_name));
-  uint32_t id = 0;
-  RETURN_IF_ERROR(CheckSystemCall(bpf_xdp_query_id(index, /*flags=*/0, &id),
-                                  "cannot query the XDP program of {}", interface_name));
-  return id;
-}
-
 uint32_t GetPossibleCpuCount() {
   const int count = libbpf_num_possible_cpus();
   SHARDNAT_CHECK(count > 0);

@@ -62,9 +62,6 @@ class Object {
   std::vector<MutableBytes> mappings_;
 };
 
-// Returns 0 if the interface has no program.
-absl::StatusOr<uint32_t> GetAttachedProgramId(const std::string& interface_name);
-
 // The number of indexes that GetCpuIndex() can return in a program.
 uint32_t GetPossibleCpuCount();
 
