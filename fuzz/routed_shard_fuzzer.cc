@@ -42,12 +42,16 @@ Buffer TakeChangedPacket(FuzzInput& input, Buffer packet) {
 
 Buffer TakeAttachedDatagram(FuzzInput& input, Type type, TestFlow flow, Bytes body) {
   flow.attachment.move_counter ^= input.TakeNumber<uint8_t>();
-  const tunnel::AttachedHeader header{
-      .hop = {.slice = flow.binding.slice},
-      .attachment = flow.attachment,
-      .stamp = {.send_time = input.TakeNumber<uint32_t>(),
-                .map_version = input.TakeNumber<MapVersion>(),
-                .message_type = input.TakeNumber<tunnel::MessageType>()}};
+  tunnel::AttachedHeader header{.hop = {.slice = flow.binding.slice},
+                                .attachment = flow.attachment,
+                                .stamp = {.send_time = input.TakeNumber<uint32_t>(),
+                                          .map_version = input.TakeNumber<MapVersion>(),
+                                          .message_type = input.TakeNumber<tunnel::MessageType>(),
+                                          .shard = input.TakeNumber<ShardId>(),
+                                          .incarnation_low_bits = input.TakeNumber<uint32_t>()}};
+  if (type == Type::kOutbound && body.size() < tunnel::kRangeHeadersSize) {
+    header.SetMarks(header.GetMarks());  // Such a packet cannot be signed with a range.
+  }
   Buffer datagram;
   tunnel::AppendAttachedDatagram(type, header, flow.GetLocation().key, body, datagram);
   return datagram;
@@ -72,7 +76,9 @@ Buffer TakeDatagram(FuzzInput& input, const TestFlow& flow) {
     }
     case 4: {
       const auto type = input.TakeNumber<tunnel::MessageType>();
-      tunnel::AppendSliceMessage({.message_type = type}, key, input.TakeBytes(), datagram);
+      const auto lookup_bits = input.TakeNumber<uint8_t>();
+      tunnel::AppendSliceMessage({.message_type = type, .route_length_and_marks = lookup_bits}, key,
+                                 input.TakeBytes(), datagram);
       return datagram;
     }
     default:

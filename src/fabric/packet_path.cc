@@ -99,10 +99,9 @@ void PacketPath::QueueCopies(std::span<const NextHopSet::Replay> replays) {
   ring_overflow_count_ += selection.is_incomplete;
   for (auto& [header, body] : selection.copies) {
     const Time origin_time = Time(Duration(header.send_time_ns)) - microseconds(header.hop.age_us);
-    const tunnel::HopHeader hop{.type = header.hop.type,
-                                .flags = tunnel::HopHeader::kCopyFlag,
-                                .slice = header.hop.slice,
-                                .path = header.hop.path};
+    tunnel::HopHeader hop{
+        .flags = tunnel::HopHeader::kCopyFlag, .slice = header.hop.slice, .path = header.hop.path};
+    hop.SetType(header.hop.type);
     queue_full_count_ += !copies_.TryAdd({origin_time, hop, header.next_hop, std::move(body)});
   }
 }

@@ -165,7 +165,7 @@ bool HostAgent::TryReceiveLargeFromVm(Time now, VmId vm, const packet::LargePack
       packet.view.GetHeadersSize() + packet.segment_size > tunnel_mtu_) {
     return false;
   }
-  SendPacket(now, *sender, packet.view, packet.CountSegments(), [&](const auto& send) {
+  const auto split = [&](const auto& send) {
     // A segment is complete, and can get its MAC, once the next one is allocated.
     segment_.clear();
     packet::WriteSegments(packet, [&](size_t size) {
@@ -174,20 +174,22 @@ bool HostAgent::TryReceiveLargeFromVm(Time now, VmId vm, const packet::LargePack
       return MutableBytes(segment_);
     });
     if (!segment_.empty()) send(segment_);
-  });
+  };
+  SendPacket(now, *sender, packet.view, packet.CountSegments(), split,
+             tunnel::GetSequenceRange(packet.view));
   return true;
 }
 
 template <typename Splitter>
 void HostAgent::SendPacket(Time now, AttachedVm& vm, const PacketView& packet, size_t segment_count,
-                           Splitter split) {
+                           Splitter split, std::optional<tunnel::SequenceRange> range) {
   if (packet.GetSourceAddress() != vm.token.inside_address) {
     return drops_.Add(Drop::kSpoofedSource, segment_count);
   }
   const uint64_t flow_hash = HashFlow(flow_hash_seed_, vm.token.vm, packet);
   const FlowVerdict verdict = TrackVmPacket(now, vm, packet, flow_hash, segment_count);
   if (verdict.action == FlowAction::kForward) {
-    return SendToSlice(now, vm, packet, flow_hash, verdict, split);
+    return SendToSlice(now, vm, packet, flow_hash, verdict, split, range);
   }
   drops_.Add(verdict.action == FlowAction::kDropForRate ? Drop::kVmRateLimited : Drop::kVmFlowLimit,
              segment_count);
@@ -228,7 +230,8 @@ FlowVerdict HostAgent::TrackVmPacket(Time now, AttachedVm& vm, const PacketView&
 
 template <typename Splitter>
 void HostAgent::SendToSlice(Time now, const AttachedVm& vm, const PacketView& packet,
-                            uint64_t flow_hash, const FlowVerdict& verdict, Splitter split) {
+                            uint64_t flow_hash, const FlowVerdict& verdict, Splitter split,
+                            std::optional<tunnel::SequenceRange> range) {
   const tunnel::AttachmentKeys& keys = vm.keys.value();
   AttachedHeader header = MakeHeader(now, keys);
   header.hop.slice = slices_.SelectSlice(vm.token.tenant, packet, verdict.redirect);
@@ -242,6 +245,7 @@ void HostAgent::SendToSlice(Time now, const AttachedVm& vm, const PacketView& pa
           segment.GetTcpSequence() - packet.GetTcpSequence() <= TcpConnection::kMaxFirstDataOffset;
     }
     header.SetMarks(marks);
+    if (range) header.stamp.SetRange(*range);
     paths_.SendDatagram(now, flow_hash, Type::kOutbound, header, keys.tunnel_key, part);
     counters_.Add(HostCounter::kPacketsToRouters);
   });

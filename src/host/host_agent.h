@@ -90,11 +90,12 @@ class HostAgent final : public NodeCore, private FlowScanner::Delegate {
   // each part. `vm` has keys.
   template <typename Splitter>
   void SendPacket(Time now, AttachedVm& vm, const packet::PacketView& packet, size_t segment_count,
-                  Splitter split);
+                  Splitter split, std::optional<tunnel::SequenceRange> range = std::nullopt);
   // The part of SendPacket() after its checks and limits.
   template <typename Splitter>
   void SendToSlice(Time now, const AttachedVm& vm, const packet::PacketView& packet,
-                   uint64_t flow_hash, const FlowVerdict& verdict, Splitter split);
+                   uint64_t flow_hash, const FlowVerdict& verdict, Splitter split,
+                   std::optional<tunnel::SequenceRange> range = std::nullopt);
   void RejectPacket(VmId vm, const packet::PacketView& packet);
   tunnel::AttachedHeader MakeHeader(Time now, const tunnel::AttachmentKeys& keys) const;
   // Does nothing if `vm` is null or has no keys.

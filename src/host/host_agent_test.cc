@@ -336,6 +336,20 @@ TEST_F(HostAgentTest, LargePacketLeavesAsOneTrainOfAuthenticSegments) {
   EXPECT_EQ(TranslatePackets(), std::vector(10, Counter::kOutboundTranslated));
 }
 
+TEST_F(HostAgentTest, SegmentsOfALargePacketHaveOneHeader) {
+  const PacketBuffer large =
+      flow_.BuildOutboundPacket({.sequence = 1'000'000, .payload = std::string(13'000, 'x')});
+  ASSERT_TRUE(
+      agent_->TryReceiveLargeFromVm(now_, flow_.attachment.vm, {packet::ParsePacket(large), 1360}));
+  agent_->Poll(now_, InputState::kDrained);
+  std::set<tunnel::Mac> macs;
+  for (const Buffer& datagram : TakePackets()) {
+    const auto header = LoadUnaligned<AttachedHeader>(datagram.data());
+    if (!header.GetMarks().is_first_data) macs.insert(header.mac);
+  }
+  EXPECT_EQ(macs.size(), 1);
+}
+
 TEST_F(HostAgentTest, DropsSpoofedSourceOfALargePacket) {
   const PacketBuffer large = flow_.BuildInboundPacket({.payload = std::string(13'000, 'x')});
   EXPECT_TRUE(

@@ -55,10 +55,9 @@ store::Transaction PlanSessionCap(const store::ClusterState& state,
   return all;
 }
 
-// Release 0.5.0 reports no epochs.
 std::map<SliceId, Epoch> GetOwnedEpochs(const absl::StatusOr<json>& reply) {
   std::map<SliceId, Epoch> epochs;
-  if (!reply.ok() || !reply->contains("epochs")) return epochs;
+  if (!reply.ok()) return epochs;
   for (size_t index = 0; index < reply->at("epochs").size(); ++index) {
     epochs[reply->at("slices").at(index).get<SliceId>()] = reply->at("epochs").at(index);
   }
