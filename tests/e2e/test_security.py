@@ -104,8 +104,9 @@ def test_key_rotation_loses_no_packet_and_reveals_no_secret(cluster, traffic):
     traffic.open_flows(60, interval_s=0.02)
     old_secrets = read_secrets(cluster)
     output = cluster.run("cluster", "rotate-key").stdout
+    api_secret = cluster.run_json("cluster", "api")["token"].partition(".")[2]
     assert read_secrets(cluster) & old_secrets == {read_admin_token(cluster),
-                                                   read_monitoring_token(cluster)}
+                                                   read_monitoring_token(cluster), api_secret}
     traffic.open_flows(20)
     traffic.audit_flows(allow_loss=False)
 
