@@ -80,7 +80,7 @@ class Cluster:
         prefixes = addresses.PUBLIC_PREFIX.subnets(new_prefix=self._options.prefix_length)
         for name in self.shard_names:
             settings = [f"listen={self.addresses[name]}:{PORT}", f"prefix={next(prefixes)}",
-                        f"etcd.endpoints={ETCD_URL}"]
+                        f"etcd.endpoints={ETCD_URL}", f"failure_domain={name}"]
             if self._options.has_flow_log:
                 settings.append(f"flow_log.directory={directory / name}")
             self._start_node(name, settings)
