@@ -2,7 +2,6 @@
 
 #include "base/check.h"
 #include "fuzz/fuzz_input.h"
-#include "nat/tcp_tracker.h"
 #include "nat/translator.h"
 #include "packet/fragmenter.h"
 #include "packet/reassembler.h"
@@ -62,8 +61,6 @@ void RunInput(FuzzInput input) {
       .timeout = 500ms, .max_bytes_per_account = 2500, .max_total_bytes = 4000};
   packet::Reassembler reassembler(kSettings);
   nat::Translator translator({}, [](Ipv4Address, Ipv4Address) { return 1; });
-  nat::TcpTracker tracker;
-  nat::FlowState state = 0;
   for (Time now; !input.IsEmpty(); now += input.TakeNumber<uint8_t>() * 1ms) {
     const packet::PacketBuffer bytes = input.TakePacket();
     PacketView view = ParsePacket(bytes);
@@ -83,10 +80,6 @@ void RunInput(FuzzInput input) {
     }
     CheckFragmentation(view, mtu);
     CheckTranslation(translator, view, is_outbound);
-    if (view.kind == PacketKind::kTcp) {
-      state = tracker.TrackSegment(
-          state, view, is_outbound ? nat::Direction::kOutbound : nat::Direction::kInbound);
-    }
   }
 }
 

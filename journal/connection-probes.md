@@ -1,5 +1,7 @@
 # Connections that close unnoticed
 
+[Close notices](close-notices.md) have since replaced keepalives.
+
 Asking the VM [broke live connections](bug-keepalives-break-live-connections.md), so the host agent now answers every probe.
 
 ## Problem

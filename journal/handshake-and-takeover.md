@@ -1,5 +1,7 @@
 # A handshake that meets a takeover
 
+[Close notices](close-notices.md) have since replaced the SYN-ACK's wait.
+
 A connection that the VM saw complete must keep the established timeout (2 hours) on the next owner, even if it
 then stays idle. An unanswered SYN must not get that timeout: it would hold a port and quota, and block a
 drain, for 2 hours. So the SYN-ACK waits for the commit of its Update. The open question was what to do when the

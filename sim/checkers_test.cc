@@ -179,11 +179,11 @@ TEST_F(CheckersTest, LostFirstPacket) {
   traffic_.OpenFlow({kFirstVm});
   deliveries_.AddExcuse({.tenant = kSecondVm.tenant});
   world_.RunFor(1s);
-  deliveries_.CheckDeliveries(/*replayed_syn_count=*/1);
+  deliveries_.CheckDeliveries();
   ExpectViolation("P6: first packet");
 }
 
-TEST_F(CheckersTest, LostRepetitionOfAnAnsweredSynUnlessAShardHasCountedIt) {
+TEST_F(CheckersTest, LostRepetitionOfAnAnsweredSyn) {
   const Flow& flow = traffic_.OpenFlow({kFirstVm});
   DeliverToServer(kPublic);
   const PacketBuffer syn_ack = last_packet_;
@@ -193,8 +193,6 @@ TEST_F(CheckersTest, LostRepetitionOfAnAnsweredSynUnlessAShardHasCountedIt) {
   DeliverToVm(flow.vm, flow.key.inside);
   DeliverToServer(kPublic);
   world_.RunFor(1s);
-  deliveries_.CheckDeliveries(/*replayed_syn_count=*/1);
-  EXPECT_THAT(world_.violations(), IsEmpty());
   deliveries_.CheckDeliveries();
   ExpectViolation("P1: packet");
 }

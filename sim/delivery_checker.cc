@@ -9,13 +9,6 @@ bool IsUndeliveredFirstPacket(const SentPacket& packet) {
   return packet.can_open_session && packet.delivery_time == kNever;
 }
 
-// The server already had an earlier SYN when `packet` was sent, and the handshake has completed.
-bool IsUndeliveredRedundantSyn(const SentPacket& packet) {
-  const Flow& flow = *packet.flow;
-  return IsUndeliveredFirstPacket(packet) && flow.key.protocol == packet::Protocol::kTcp &&
-         flow.admission_time < packet.send_time && flow.is_established;
-}
-
 }  // namespace
 
 uint64_t CountUndeliveredFirstPackets(const Traffic& traffic) {
@@ -52,7 +45,7 @@ void DeliveryChecker::CheckRefusalsPerFlow(std::span<const packet::FlowKey> refu
   }
 }
 
-void DeliveryChecker::CheckDeliveries(uint64_t replayed_syn_count) {
+void DeliveryChecker::CheckDeliveries() {
   uint64_t& checked_count = world_.counters()["required_deliveries"];
   for (const SentPacket& packet : traffic_.packets()) {
     const Time deadline = packet.send_time + max_delay_;
@@ -63,10 +56,6 @@ void DeliveryChecker::CheckDeliveries(uint64_t replayed_syn_count) {
       continue;
     ++checked_count;
     if (packet.delivery_time <= deadline) continue;
-    if (replayed_syn_count > 0 && IsUndeliveredRedundantSyn(packet)) {
-      --replayed_syn_count;
-      continue;
-    }
     world_.ReportViolation(fmt::format(
         "{} {} of {}, sent at {}, {}", has_session ? "P1: packet" : "P6: first packet", packet.id,
         ToString(*packet.flow), FormatTime(packet.send_time),

@@ -34,9 +34,8 @@ class DeliveryChecker {
   // The shards may count one more refusal of `flow` than it loses packets.
   void ExcuseRefusal(const packet::FlowKey& flow) { excused_refusals_.push_back(flow); }
 
-  // Checks the packets that were sent at least `max_delay` ago. Shards drop a repeated SYN that
-  // arrives after its connection's handshake, and have counted `replayed_syn_count` of those.
-  void CheckDeliveries(uint64_t replayed_syn_count = 0);
+  // Checks the packets that were sent at least `max_delay` ago.
+  void CheckDeliveries();
   // Checks that the shards' `counters` have no more refusals than first packets were lost (P4).
   void CheckRefusalCount(const CounterMap& counters);
   // The same for each flow key, so that the losses of other flows cannot hide an excess.

@@ -21,12 +21,10 @@ void UseShortTimers(Options& options) {
   failover.reset_delay = 500ms;
 
   slice::Settings& slice = options.shard.slice;
-  slice.handshake_commit_timeout = 300ms;
+  slice.renewal_commit_timeout = 300ms;
   slice.release_scan_interval = 100ms;
   slice.nat.port_quarantine = 1600ms;
   slice.nat.port_quarantine_same_remote = 2500ms;
-  slice.nat.first_probe_delay = 200ms;
-  slice.nat.second_probe_delay = 1500ms;
   slice.nat.timeouts = {.tcp_established = 2s,
                         .tcp_opening = 800ms,
                         .tcp_closed = 300ms,

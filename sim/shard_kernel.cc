@@ -42,10 +42,6 @@ bool ShardKernel::TakeDatagram(Endpoint source, Endpoint destination, Network::B
   const Time now = first_worker_.ReadClock();
   const fastpath::Verdict verdict = program_.ProcessDatagram(now, datagram);
   KernelQueue<Record>& queue = queues_.at(verdict.worker_index);
-  if (verdict.has_event && !queue.TryPush({now, verdict.event})) {
-    RecordLostEvent(tables_.shard(), verdict.worker_index,
-                    *tables_.GetEntry<fastpath::Session>(verdict.event.session_index));
-  }
   const Bytes bytes = datagram;
   switch (verdict.outcome) {
     case Counter::kOutboundTranslated:
@@ -91,8 +87,7 @@ bool ShardKernel::ReadLastInput(int worker_index, Time now, InputState input_sta
     size_t count = 0;
     for (; count < max_count && !queue.empty(); ++count, queue.pop_front()) {
       core.ReceiveFromFastPath(now, [&](Time, shard::DataPath& path) {
-        path.HandleFirstPacket(now, queue.front().arrival_time,
-                               std::get<Network::Buffer>(queue.front().body));
+        path.HandleFirstPacket(now, queue.front().arrival_time, queue.front().datagram);
       });
     }
     return count;
@@ -113,11 +108,7 @@ void ShardKernel::PassRecords(Worker& worker, Time now, std::span<const Record> 
   auto& core = dynamic_cast<shard::ShardWorker&>(*worker.core());
   core.ReceiveFromFastPath(now, [&](Time, shard::DataPath& path) {
     for (const Record& record : records) {
-      if (const auto* event = std::get_if<fastpath::SegmentEvent>(&record.body)) {
-        path.HandleEvent(*event);
-      } else {
-        path.HandleDatagram(now, record.arrival_time, std::get<Network::Buffer>(record.body));
-      }
+      path.HandleDatagram(now, record.arrival_time, record.datagram);
     }
   });
 }

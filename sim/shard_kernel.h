@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <variant>
 
 #include "shard/shard_worker.h"
 #include "sim/kernel.h"
@@ -25,7 +24,7 @@ class ShardKernel final : public Kernel {
  private:
   struct Record {
     Time arrival_time;
-    std::variant<Network::Buffer, fastpath::SegmentEvent> body;
+    Network::Buffer datagram;
   };
 
   bool TryQueueFirstPacket(int worker_index, Record record);

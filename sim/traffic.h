@@ -50,7 +50,7 @@ class Traffic {
         gateway_(gateway),
         checker_(checker),
         timeouts_(settings.timeouts),
-        time_wait_duration_(settings.second_probe_delay / 2) {}
+        time_wait_duration_(settings.timeouts.tcp_opening) {}
 
   // Sends the flow's first packet. The reference stays valid and shows later observations.
   const Flow& OpenFlow(const FlowSpec& spec);
@@ -134,7 +134,7 @@ class Traffic {
   void AnswerSegment(const Flow& flow, Side receiver, const packet::PacketView& segment);
   void ObserveGatewayError(VmId vm, const packet::PacketView& error);
 
-  static bool IsKeepalive(const packet::PacketView& packet);
+  static bool IsGatewayMessage(const packet::PacketView& packet);
   void UpdateSocket(const SentPacket& sent, const packet::PacketView& segment);
 
   World& world_;

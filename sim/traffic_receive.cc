@@ -46,7 +46,7 @@ void Traffic::ReceivePacket(std::optional<VmId> vm, Bytes bytes) {
       (id && !IsIntact(packets_.at(*id), received, receiver, is_cut_copy))) {
     return world_.ReportViolation("P0: corrupted " + FormatPacket(received));
   }
-  if (!id && IsKeepalive(received)) {
+  if (!id && IsGatewayMessage(received)) {
     return world_.ReportViolation("P0: an endpoint received the probe " + FormatPacket(received));
   }
   if (!id) {

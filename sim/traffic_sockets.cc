@@ -11,8 +11,8 @@ namespace tcp = packet::tcp;
 
 }  // namespace
 
-bool Traffic::IsKeepalive(const packet::PacketView& packet) {
-  return packet::IsTcpKeepalive(packet) ||
+bool Traffic::IsGatewayMessage(const packet::PacketView& packet) {
+  return packet::IsIcmpError(packet, packet::IcmpError::kCloseNotice) ||
          packet::IsIcmpError(packet, packet::IcmpError::kReachabilityQuery) ||
          packet::IsIcmpError(packet, packet::IcmpError::kReachabilityAnswer);
 }

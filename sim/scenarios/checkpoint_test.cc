@@ -1,4 +1,4 @@
-// Sequence numbers and idle times across changes of owner.
+// Closes and idle times across changes of owner.
 
 #include "sim/scenarios/ownership_scenario.h"
 #include "sim/scenarios/raw_flow.h"
@@ -172,8 +172,10 @@ TEST(CheckpointTest, ReplayedHandshakeDoesNotReopenItsClosedSession) {
   flow.ExchangePacket(Side::kServer, {.tcp_flags = kRst, .sequence = 1});
   sim.cluster().CrashNode(kShardA);
   sim.RunFor(200ms);
-  flow.ExchangePacket(Side::kVm, {.tcp_flags = packet::tcp::kSyn});
-  flow.ExchangePacket(Side::kVm, {.sequence = 1, .ack = 1});
+  for (const packet::PacketSpec& copy :
+       {packet::PacketSpec{.tcp_flags = packet::tcp::kSyn}, {.sequence = 1, .ack = 1}}) {
+    SendCopyBehindHost(sim, Node::Host(0), sim.GetVm().id, flow.BuildPacket(Side::kVm, copy));
+  }
   sim.RunFor(2 * kClosedTimeout);
   EXPECT_EQ(CountSessions(sim), 0);
 }
@@ -203,9 +205,8 @@ TEST(CheckpointTest, HandoffToADistantBuddySendsTheBacklogBeforeItStalls) {
   EXPECT_LT(ToMilliseconds(sim.GetMaxPacketDelay(first_packet)), 40);
 }
 
-// Calls `send_syn_copy` between the two FINs of a session of `session_age`.
-void ExpectCloseDespiteSynCopy(Duration session_age,
-                               absl::FunctionRef<void(RawFlow&)> send_syn_copy) {
+// A copy of the SYN arrives between the two FINs of a session of `session_age`.
+void ExpectCloseDespiteSynCopy(Duration session_age) {
   using packet::tcp::kAck, packet::tcp::kFin;
   OwnershipScenario sim(GetOptions());
   sim.cluster().PauseNode(kShardA);
@@ -218,7 +219,8 @@ void ExpectCloseDespiteSynCopy(Duration session_age,
   flow.ExchangePacket(Side::kServer, {.tcp_flags = kFin | kAck, .sequence = 1, .ack = 5});
   flow.ExchangePacket(Side::kVm, {.sequence = 5, .ack = 2});
   // The copy that waited in the paused owner's socket, for a session that the new owner created.
-  send_syn_copy(flow);
+  SendCopyBehindHost(sim, Node::Host(0), sim.GetVm().id,
+                     flow.BuildPacket(Side::kVm, {.tcp_flags = packet::tcp::kSyn}));
   flow.ExchangePacket(Side::kVm, {.tcp_flags = kFin | kAck, .sequence = 5, .ack = 2});
   flow.ExchangePacket(Side::kServer, {.sequence = 2, .ack = 6});
   sim.RunFor(3 * kClosedTimeout);
@@ -226,14 +228,8 @@ void ExpectCloseDespiteSynCopy(Duration session_age,
 }
 
 TEST(CheckpointTest, SynRelayedByAResumedOwnerDoesNotRevertAFin) {
-  ExpectCloseDespiteSynCopy(0s, [](RawFlow& flow) {
-    EXPECT_TRUE(flow.ExchangePacket(Side::kVm, {.tcp_flags = packet::tcp::kSyn}).empty());
-  });
-}
-
-TEST(CheckpointTest, SynCopyDoesNotRevertAFinOfAnOlderSession) {
-  ExpectCloseDespiteSynCopy(
-      3s, [](RawFlow& flow) { flow.ExchangePacket(Side::kVm, {.tcp_flags = packet::tcp::kSyn}); });
+  ExpectCloseDespiteSynCopy(0s);
+  ExpectCloseDespiteSynCopy(3s);
 }
 
 TEST(CheckpointTest, IdleSessionExpiresDespiteFrequentCrashes) {

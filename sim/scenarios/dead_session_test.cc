@@ -96,33 +96,6 @@ TEST(DeadSessionTest, NoStaleCopiesKeepAClosedConnection) {
   }
 }
 
-TEST(DeadSessionTest, ReportOfACloseThatASegmentHasCrossedEndsNoSession) {
-  DeadSessionScenario sim;
-  FlowSpec spec = sim.MakeFlowSpec();
-  spec.inside_port = 40'000;
-  RawFlow flow(sim, spec);
-  sim.RunFor(3s);
-  DropResetsOfVms(sim);
-  flow.ExchangePacket(Side::kVm, {.tcp_flags = kRst, .sequence = 1});
-  const auto is_answer = [](const Message& message) {
-    return packet::IsIcmpError(packet::ParsePacket(GetTunneledPacket(message.datagram)),
-                               packet::IcmpError::kReachabilityAnswer);
-  };
-  const Network::RuleId rule =
-      sim.network().HoldMessages({.from = {kAllHosts}, .filter = is_answer});
-  sim.cluster().CrashNode(kShardA);
-  const auto is_sent = [&] {
-    return sim.cluster().GetCounter(kAllShards, "shard.keepalive_sent") != 0;
-  };
-  ASSERT_TRUE(sim.RunUntil(is_sent, 10s, 10ms));
-  sim.RunFor(10ms);
-  ASSERT_GT(sim.network().GetMatchCount(rule), 0);
-  EXPECT_TRUE(flow.IsTranslated(Side::kVm, {.sequence = 1, .ack = 1}));
-  sim.network().RemoveRule(rule);
-  sim.RunFor(1min);
-  EXPECT_EQ(sim.CountSessions(), 1);
-}
-
 TEST(DeadSessionTest, SimultaneousCloseOnAnIsolatedOwnerEnds) {
   DeadSessionScenario sim;
   const Flow& closed = sim.ConnectFlow(sim.MakeFlowSpec());
@@ -139,7 +112,7 @@ TEST(DeadSessionTest, SimultaneousCloseOnAnIsolatedOwnerEnds) {
   EXPECT_EQ(sim.CountSessions(), 1);
 }
 
-TEST(DeadSessionTest, KeepalivesOfRepeatedOwnersDoNotKeepAnAbandonedConnection) {
+TEST(DeadSessionTest, RepeatedTakeoversDoNotKeepAnAbandonedConnection) {
   DeadSessionScenario sim(UseOneTimeout());
   sim.ConnectFlow(sim.MakeFlowSpec());
   sim.AbandonFlows();
@@ -148,7 +121,6 @@ TEST(DeadSessionTest, KeepalivesOfRepeatedOwnersDoNotKeepAnAbandonedConnection) 
     sim.CrashAndRestartOwner();
   }
   sim.RunFor(10s);
-  EXPECT_GT(sim.cluster().GetCounter(kAllShards, "shard.keepalive_sent"), 1);
   EXPECT_EQ(sim.CountSessions(), 0);
 }
 
@@ -195,12 +167,11 @@ TEST(DeadSessionTest, PacketsOfAVmKeepItsSessionWhileItsHostGetsNoQuery) {
   }
 }
 
-TEST(DeadSessionTest, CloseThroughALostBuddyEndsAConnectionThatHasAnsweredKeepalives) {
+TEST(DeadSessionTest, CloseThroughALostBuddyEndsItsSession) {
   DeadSessionScenario sim({.shard_count = 5});
   const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
   sim.cluster().CrashNode(kShardB);
   sim.RunFor(140s);
-  ASSERT_EQ(sim.cluster().GetCounter(kAllShards, "shard.keepalive_sent"), 2);
   const Node buddy = sim.GetBuddy(sim.kSlice);
   sim.CutLinks({kShardA}, {kAllRouters, buddy});
   sim.traffic().ResetFlow(flow, Side::kServer);

@@ -98,21 +98,6 @@ TEST_F(DeposedOwnerTest, FirstFlowOfTheNewOwnerSurvivesItsCrash) {
   sim_.AuditAllFlows();
 }
 
-TEST_F(DeposedOwnerTest, ReusedTupleWaitsUntilTheDeposedOwnerHasForgottenTheClose) {
-  FlowSpec spec = sim_.MakeFlowSpec();
-  spec.inside_port = 40'000;
-  const Flow& first_flow = sim_.ConnectFlow(spec);
-  const Network::RuleId rule = BlockCommits(/*are_records_applied=*/false);
-  sim_.traffic().ResetFlow(first_flow, Side::kVm);
-  sim_.RunFor(50ms);  // A acks the RST, so no router replays it to B.
-  DeposeOwner(rule);
-  ASSERT_EQ(GetStateOnA(first_flow), "closed");
-
-  const Flow& second_flow = sim_.traffic().OpenFlow(spec);
-  ASSERT_TRUE(sim_.RunUntil([&] { return second_flow.server_receive_count > 0; }, 1s));
-  EXPECT_NE(GetStateOnA(second_flow), "closed");
-}
-
 TEST_F(DeposedOwnerTest, HandoffWaitsForTheSnapshot) {
   DeposeOwner(BlockCommits(/*are_records_applied=*/false));
   ASSERT_TRUE(sim_.RunUntil([&] { return sim_.GetOwner(kSlice) == kShardA; }, 3s));

@@ -84,32 +84,34 @@ TEST(OutageExpiryTest, BusySessionsOutliveAnyDefectOfTheirOnlyRouter) {
   }
 }
 
-TEST(OutageExpiryTest, DeadRouterDelaysOnlyTheExpiryOfItsOpenSessionsAndNotForever) {
+TEST(OutageExpiryTest, DeadRouterDelaysOnlyTheExpiryOfItsSessionsAndNotForever) {
   SingleHomedScenario sim;
   const Flow& own_flow = sim.ConnectUdpFlow(0);
   const Flow& other_flow = sim.ConnectUdpFlow(1);
-  const Flow& closed_flow = sim.ConnectFlow({sim.GetVm(1, 0)});
-  sim.traffic().CloseFlow(closed_flow, Side::kVm);
   sim.RunFor(100ms);
   sim.cluster().CrashNode(kRouter);
   sim.RunFor(kUdpTimeout + 1s);
   EXPECT_FALSE(sim.HasSession(other_flow));
-  sim.RunFor(5s);
-  EXPECT_FALSE(sim.HasSession(closed_flow));
-  sim.RunFor(kOutageExtension - 7s);
+  sim.RunFor(kOutageExtension - 2s);
   EXPECT_TRUE(sim.HasSession(own_flow));
   sim.RunFor(2s);
   EXPECT_FALSE(sim.HasSession(own_flow));
 }
 
-TEST(OutageExpiryTest, AbandonedConnectEndsDuringAnOutageOfItsHost) {
+// No notice can leave the host meanwhile, and neither can a new flow.
+TEST(OutageExpiryTest, FinishedConnectionsEndSoonAfterAnOutageOfTheirHost) {
   SingleHomedScenario sim;
-  const Flow& flow = sim.traffic().OpenFlow({.vm = sim.GetVm(1, 0), .is_server_silent = true});
+  const Flow& closed = sim.ConnectFlow({sim.GetVm(1, 0)});
+  sim.traffic().CloseFlow(closed, Side::kVm);
+  const Flow& abandoned = sim.traffic().OpenFlow({.vm = sim.GetVm(1, 0), .is_server_silent = true});
   sim.RunFor(100ms);
-  ASSERT_TRUE(sim.HasSession(flow));
+  ASSERT_TRUE(sim.HasSession(closed) && sim.HasSession(abandoned));
   sim.cluster().CrashNode(kRouter);
   sim.RunFor(nat::Settings().timeouts.tcp_opening + 1s);
-  EXPECT_FALSE(sim.HasSession(flow));
+  sim.cluster().StartNode(kRouter);
+  sim.RunFor(5s);
+  EXPECT_FALSE(sim.HasSession(closed));
+  EXPECT_FALSE(sim.HasSession(abandoned));
 }
 
 // Two sessions expire during or after an outage of their host, which admits one new flow a second.

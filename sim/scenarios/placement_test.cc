@@ -57,8 +57,7 @@ TEST(PlacementTest, ResetThatArrivesByLookupEndsItsSession) {
   sim.traffic().ResetFlow(flow, Side::kVm);
   sim.RunFor(30s);
   EXPECT_EQ(sim.cluster().GetCounter(kAllShards, "shard.lookup_relayed"), 1);
-  // The gateway asks the VM about a close that it could not verify.
-  EXPECT_EQ(sim.cluster().GetCounter(kAllShards, "shard.keepalive_sent"), 0);
+  EXPECT_TRUE(sim.cluster().ListSessions(sim.GetOwner(kSlice), kSlice).empty());
 }
 
 TEST(PlacementTest, ConnectionsToOneServerShareAPublicAddress) {

@@ -1,5 +1,7 @@
 #include "sim/scenarios/raw_flow.h"
 
+#include "host/flow_packet.h"
+
 namespace shardnat::sim {
 
 RawFlow::RawFlow(Scenario& sim, const FlowSpec& spec, const packet::PacketSpec& first_packet)
@@ -45,6 +47,15 @@ void SendCopyBehindHost(Scenario& sim, Node host, VmId vm, packet::PacketBuffer 
   std::vector<host::FlowEntry> saved_entries;
   for (host::FlowIndex index = 1; index <= table.header().used_count; ++index) {
     saved_entries.push_back(table.GetEntry(index));
+  }
+  // As a retransmission, a SYN gets no new connection number, which no copy could have.
+  const packet::PacketView view = packet::ParsePacket(packet);
+  for (host::FlowEntry entry : saved_entries) {
+    const auto syn = host::ReadFlowPacket(entry.id.attachment, view, packet::Direction::kOutbound);
+    if (!view.IsInitialSyn() || syn.value().id != entry.id) continue;
+    entry.tcp = {};
+    entry.tcp.TrackSyn(syn->segment);
+    host::UpdateEntry(table, table.FindEntry(entry.id), entry);
   }
   sim.cluster().SendFromVm(vm, std::move(packet));
   sim.RunFor(10ms);

@@ -15,7 +15,7 @@ constexpr SliceId kSlice = OwnershipScenario::kSlice;
 void ExpectSynHasEndpointOfReplacedBuddy(OwnershipScenario& sim, const RawFlow& flow) {
   ASSERT_NE(sim.GetBuddy(kSlice), kShardB);
   ASSERT_TRUE(sim.cluster().GetReplicaStatus(kShardB, kSlice)->may_translate);
-  ASSERT_EQ(sim.cluster().ListSessions(kShardB, kSlice).at(0).state, "established");
+  ASSERT_EQ(sim.cluster().ListSessions(kShardB, kSlice).at(0).state, "active");
 
   const std::vector<RawPacket> received = CollectRawPackets(sim);
   const auto syn = std::ranges::find_if(received, [](const RawPacket& raw) { return !raw.vm; });

@@ -30,7 +30,7 @@ void ExpectSecondConnectionSurvives(uint32_t vm_start, const Segments& late_segm
   const auto sessions = sim.cluster().ListSessions(sim.GetOwner(OwnershipScenario::kSlice),
                                                    OwnershipScenario::kSlice);
   ASSERT_EQ(sessions.size(), 1);
-  EXPECT_EQ(sessions.front().state, "established");
+  EXPECT_EQ(sessions.front().state, "active");
 }
 
 TEST(ReusedTupleTest, LateCloseOfThePreviousConnectionClosesNoSession) {

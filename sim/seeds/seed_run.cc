@@ -52,8 +52,7 @@ class SeedRun {
     if (IsPassing()) AuditFlows(Side::kServer);
     if (IsPassing()) AuditFlows(Side::kVm);
     if (plan_.has_single_faults) {
-      deliveries_.CheckDeliveries(
-          simulation_.cluster().GetCounter(kAllShards, "shard.dropped.replayed_syn"));
+      deliveries_.CheckDeliveries();
       operator_.CheckDrainsTookNoFlows(kMapPropagationDelay, last_outage_end_);
     }
     if (IsPassing()) ExpectDeadSessionsToEnd(simulation_, kMaxDeadSessionLifetime);

@@ -11,11 +11,10 @@
 
 namespace shardnat::fastpath {
 
-// The first two classes have one bucket for each tenant. The fast path cannot verify the sender of
+// The first class has one bucket for each tenant. The fast path cannot verify the sender of
 // any other class, so each of those has one bucket in all, of which one sender gets at most half.
 enum class TrafficClass : uint32_t {
   kTenantPacket,
-  kTenantEvent,
   kRelayedReply,    // By tenant. See VmEntry::is_relayed.
   kUnknownReply,    // By source address. It has no ports, as a fragment.
   kUnmatchedReply,  // By source address, while the fast path may lack a session.
@@ -30,7 +29,7 @@ enum class Account : uint64_t {};
 struct Sender {
   Account GetAccount() const { return Account{uint64_t{ToNumber(traffic_class)} << 32 | id}; }
   Account GetClassAccount() const { return Account{~uint64_t{ToNumber(traffic_class)}}; }
-  bool IsVerified() const { return traffic_class <= TrafficClass::kTenantEvent; }
+  bool IsVerified() const { return traffic_class == TrafficClass::kTenantPacket; }
   bpf::QueueAccount GetQueueAccount() const {
     return {static_cast<uint8_t>(traffic_class), id, IsVerified()};
   }

@@ -60,12 +60,10 @@ std::optional<SessionIndex> SessionWriter::TryAddSession(Binding binding, VmId v
   if (const std::optional<SessionIndex> next = indexes_.PeekIndex()) PrefetchSession(*next);
   Session& session = sessions_[*index];
   session.last_packet_time = 0;
-  session.sequence_numbers = {};
-  if (binding.protocol != packet::Protocol::kTcp) SetCommitTime(*index, kUnknownCommitTime);
+  session.commit_time_ns = kUnknownCommitTime;
+  session.number_fingerprint = 0;
   session.is_blocked = is_blocked_(binding.remote_address);
   SetMode(*index, mode);
-  session.has_lost_event = false;
-  session.control_count = session.settled_control_count = 0;
   binding.vm_index = *vm_index;
   session.binding.Write(binding);
   if (TryAddToIndex(tables_, endpoint_key, *index) && TryAddToIndex(tables_, flow_key, *index)) {
@@ -124,11 +122,6 @@ void SessionWriter::SetDestinationFilter(std::function<bool(Ipv4Address)> is_blo
     session.is_blocked = !session.is_blocked;
     PublishMode(session);
   }
-}
-
-const Binding* SessionWriter::FindBinding(const SegmentEvent& event) const {
-  const Versioned<Binding>& binding = sessions_[event.session_index].binding;
-  return binding.IsUnchangedSince(event.session_version) ? &binding.GetWritten() : nullptr;
 }
 
 std::optional<Time> SessionWriter::GetLastPacketTime(SessionIndex index, Time now) const {

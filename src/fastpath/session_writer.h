@@ -30,13 +30,12 @@ class SessionWriter {
     sessions_[index].requested_mode = mode;
     PublishMode(sessions_[index]);
   }
-  // Only for a UDP or ping session. It starts as kUnknownCommitTime.
+  // It starts as kUnknownCommitTime.
   void SetCommitTime(SessionIndex index, uint64_t time_ns) {
-    tunnel::StoreShared(sessions_[index].datagram_rules.commit_time_ns, time_ns);
+    tunnel::StoreShared(sessions_[index].commit_time_ns, time_ns);
   }
-  // Likewise. The fast path translates no SYN.
   void SetConnectionNumber(SessionIndex index, tunnel::ConnectionNumber number) {
-    tunnel::StoreShared(sessions_[index].datagram_rules.number_fingerprint, GetFingerprint(number));
+    tunnel::StoreShared(sessions_[index].number_fingerprint, GetFingerprint(number));
   }
   // Leaves to the worker every present and future session whose remote address `is_blocked`. Visits
   // all sessions. Call it again whenever a result of `is_blocked` has changed.
@@ -47,38 +46,8 @@ class SessionWriter {
   // Whether AddSession() has ever failed.
   bool HasOverflowed() const { return has_overflowed_; }
 
-  // Returns null if the session of `event` has been removed.
-  const Binding* FindBinding(const SegmentEvent& event) const;
-  // Ends the events that FINs and RSTs up to `event` have started. Requires FindBinding(event).
-  void SettleEvents(const SegmentEvent& event) {
-    tunnel::StoreShared(sessions_[event.session_index].settled_control_count, event.control_count);
-  }
-  // Makes each segment an event until SettleEvents(), as a FIN on the fast path does.
-  void RequestEvents(SessionIndex index) {
-    tunnel::StoreShared(
-        sessions_[index].settled_control_count,
-        static_cast<uint8_t>(tunnel::LoadShared(sessions_[index].control_count) - 1));
-  }
-  bool HasUnsettledEvents(SessionIndex index) const {
-    return tunnel::LoadShared(sessions_[index].has_lost_event) ||
-           tunnel::LoadShared(sessions_[index].control_count) !=
-               tunnel::LoadShared(sessions_[index].settled_control_count);
-  }
-  // Returns whether RecordLostEvent() has marked the session, and clears the mark.
-  bool TakeLostEvent(SessionIndex index) {
-    if (!tunnel::LoadShared(sessions_[index].has_lost_event)) return false;
-    tunnel::StoreShared(sessions_[index].has_lost_event, false);
-    return true;
-  }
-
   // Up to 68 ms after the last packet that the fast path has translated, or nullopt if none.
   std::optional<Time> GetLastPacketTime(SessionIndex index, Time now) const;
-  SequenceNumbers GetSequenceNumbers(SessionIndex index, Direction sender) const {
-    return ReadSequenceNumbers(sessions_[index], sender);
-  }
-  void ClearSequenceNumbers(SessionIndex index, Direction sender) {
-    WriteSequenceNumbers(sessions_[index], sender, {});
-  }
 
  private:
   static void PublishMode(Session& session) {

@@ -66,18 +66,8 @@ struct Binding {
 };
 
 enum class SessionMode : uint8_t {
-  kPassToWorker,        // For a session that is not known to be committed.
-  kTranslateAndReport,  // Each packet makes a SegmentEvent. For a TCP handshake, or DNS.
-  kTranslate,           // Only a FIN or RST starts events. See Session::control_count.
-  kTranslateOutbound,   // Like kTranslate, but the worker gets the replies.
-};
-
-// From a side's last TCP segment that had an ACK and no RST. They are not validated.
-struct SequenceNumbers {
-  uint32_t sequence_end = 0;
-  uint32_t ack = 0;
-
-  bool operator==(const SequenceNumbers&) const = default;
+  kPassToWorker,  // For a session whose packets may have to wait for the log, or be dropped.
+  kTranslate,
 };
 
 // One word that can be read atomically. Two numbers of one move counter, or with one counter, never
@@ -86,55 +76,17 @@ constexpr uint64_t GetFingerprint(tunnel::ConnectionNumber number) {
   return number.GetCounter() ^ uint64_t { number.move_counter } << 32;
 }
 
-// Which outbound packets of a UDP or ping session the fast path may translate.
-struct DatagramRules {
-  uint64_t commit_time_ns;      // See CanTranslateDatagramCopy().
-  uint64_t number_fingerprint;  // Of the committed number. The worker gets packets with any other.
-};
-
 struct alignas(kCacheLineSize) Session {
   Versioned<Binding> binding;
   CoarseTime last_packet_time;  // On CLOCK_BOOTTIME.
-  union {
-    std::array<uint64_t, 2> sequence_numbers;  // TCP: a SequenceNumbers for each Direction.
-    DatagramRules datagram_rules;              // Otherwise.
-  };
+  uint64_t commit_time_ns;      // Unless the session is TCP. See CanTranslateDatagramCopy().
+  uint64_t number_fingerprint;  // Of the committed number. The worker gets packets with any other.
   SessionMode mode;
-  // The fast path increments the first for each FIN or RST, and reports every segment until the
-  // worker has copied it to the second. Neither waits for the other.
-  uint8_t control_count;
-  uint8_t settled_control_count;
-  bool has_lost_event;  // Set by the fast path, and cleared by the worker.
   // Only for the worker. `mode` is `requested_mode` unless the remote address is blocked.
   SessionMode requested_mode;
   bool is_blocked;
 };
 static_assert(sizeof(Session) == kCacheLineSize);
-
-inline SequenceNumbers ReadSequenceNumbers(const Session& session, Direction sender) {
-  const uint64_t word = tunnel::LoadShared(session.sequence_numbers[ToNumber(sender)]);
-  return {static_cast<uint32_t>(word), static_cast<uint32_t>(word >> 32)};
-}
-
-inline void WriteSequenceNumbers(Session& session, Direction sender, SequenceNumbers numbers) {
-  tunnel::StoreShared(session.sequence_numbers[ToNumber(sender)],
-                      uint64_t{numbers.ack} << 32 | numbers.sequence_end);
-}
-
-// A packet that the fast path has translated, and that may change its session's state.
-struct SegmentEvent {
-  uint32_t session_index = 0;
-  uint32_t session_version = 0;  // Tells whether the entry still holds the same session.
-  uint32_t sequence = 0;         // For UDP, the first 4 bytes of the payload, if it has as many.
-  SequenceNumbers numbers;
-  std::array<SequenceNumbers, 2> previous_numbers;  // By the sender's Direction.
-  Direction direction{};
-  uint8_t tcp_flags = 0;
-  uint8_t control_count = 0;  // After this segment.
-  uint8_t reserved = 0;
-
-  bool operator==(const SegmentEvent&) const = default;
-};
 
 struct VmLocation {
   tunnel::AttachmentId attachment;
@@ -169,7 +121,6 @@ struct alignas(kCacheLineSize) WorkerEntry {
   uint64_t read_time_ns;
   // Probes are not answered from this time on, so routers leave a worker that has stopped.
   uint64_t heartbeat_end_ns;
-  uint64_t lost_event_count;  // Written by the fast path.
 };
 
 // Constant while the fast path runs.
@@ -199,12 +150,6 @@ struct ShardEntry {
   alignas(8) std::array<uint32_t, 12> exit_marker;
 };
 inline constexpr uint32_t kProcessExitFlag = 0x4000'0000;  // FUTEX_OWNER_DIED.
-
-// The worker will not get an event of `session`. It finds the mark in a scan.
-inline void RecordLostEvent(ShardEntry& shard, uint32_t worker_index, Session& session) {
-  tunnel::StoreShared(session.has_lost_event, true);
-  __sync_fetch_and_add(&tunnel::GetElement(shard.workers, worker_index).lost_event_count, 1);
-}
 
 // The stamp of a delivery.
 inline tunnel::Stamp MakeStamp(const ShardEntry& shard, uint64_t now_ns) {

@@ -171,16 +171,15 @@ class Translator {
     }
     const uint64_t age_ns = std::min(uint64_t{verdict_.hop.age_us} * 1000, now_ns_);
     return match_.session != nullptr &&
-           !CanTranslateDatagramCopy(
-               now_ns_ - age_ns, tunnel::LoadShared(match_.session->datagram_rules.commit_time_ns));
+           !CanTranslateDatagramCopy(now_ns_ - age_ns,
+                                     tunnel::LoadShared(match_.session->commit_time_ns));
   }
 
   // The owner commits a higher number first, or a late notice could end the packet's connection.
   bool HasOtherNumber(const tunnel::AttachedHeader& header) const {
     const tunnel::ConnectionNumber number = header.GetConnectionNumber();
     return number.IsSet() && match_.session != nullptr &&
-           GetFingerprint(number) !=
-               tunnel::LoadShared(match_.session->datagram_rules.number_fingerprint);
+           GetFingerprint(number) != tunnel::LoadShared(match_.session->number_fingerprint);
   }
 
   // A datagram that misses the table may instead belong to a session that only the worker can find.
@@ -243,8 +242,6 @@ class Translator {
   template <Direction kDirection>
   bool TryTranslate(uint8_t* ip_header, const uint8_t* end) {
     if (!slice_.has_lease || match_.mode == SessionMode::kPassToWorker) return false;
-    if (kDirection == Direction::kInbound && match_.mode == SessionMode::kTranslateOutbound)
-      return false;
     SelectWorker();
     uint8_t* transport = ip_header + kTransportOffset;
     if (packet_.protocol == Protocol::kTcp) {
@@ -253,11 +250,9 @@ class Translator {
           (kDirection == Direction::kOutbound || !TryClampSynAck(transport, end))) {
         return false;
       }
-      TrackSegment(kDirection, transport);
       RewriteHeaders<kDirection>(ip_header, Protocol::kTcp, packet::tcp::kMinHeaderSize);
     } else {
       if (transport + packet::udp::kHeaderSize > end) return false;
-      TrackDatagram(kDirection, transport + packet::udp::kHeaderSize, end);
       RewriteHeaders<kDirection>(ip_header, Protocol::kUdp, packet::udp::kHeaderSize);
     }
     tunnel::StoreShared(match_.session->last_packet_time, tunnel::ToCoarseTime(now_ns_));
@@ -267,14 +262,10 @@ class Translator {
     return true;
   }
 
-  // Only the SYN-ACK of a handshake that the worker expects, and only with the MSS as its first
-  // option, as all common stacks send it.
+  // Only with the MSS as its first option, as all common stacks send it.
   bool TryClampSynAck(uint8_t* tcp_header, const uint8_t* end) const {
     namespace tcp = packet::tcp;
-    if (match_.mode != SessionMode::kTranslateAndReport ||
-        (tcp_header[tcp::kFlagsOffset] & tcp::kAck) == 0) {
-      return false;
-    }
+    if ((tcp_header[tcp::kFlagsOffset] & tcp::kAck) == 0) return false;
     if (tcp::GetHeaderSize(tcp_header) == tcp::kMinHeaderSize) return true;
     const uint8_t* option = tcp_header + tcp::kMinHeaderSize;
     if (option + packet::kMssOptionSize > end || option[0] != packet::kMssOption ||
@@ -284,54 +275,6 @@ class Translator {
     packet::ClampMssOption(tcp_header, tcp::kMinHeaderSize,
                            shard_.settings.tunnel_mtu - kTransportOffset - tcp::kMinHeaderSize);
     return true;
-  }
-
-  void TrackSegment(Direction direction, const uint8_t* tcp_header) {
-    namespace tcp = packet::tcp;
-    Session& session = *match_.session;
-    const uint8_t flags = tcp_header[tcp::kFlagsOffset];
-    const uint32_t sequence = Load32(tcp_header + tcp::kSequenceOffset);
-    const uint32_t length = packet_.size - kTransportOffset - tcp::GetHeaderSize(tcp_header) +
-                            (flags & tcp::kSyn) / tcp::kSyn + (flags & tcp::kFin) / tcp::kFin;
-    const SequenceNumbers numbers{sequence + length, Load32(tcp_header + tcp::kAckOffset)};
-    const bool is_control = (flags & (tcp::kFin | tcp::kRst)) != 0;
-    const uint8_t control_count = tunnel::LoadShared(session.control_count) + is_control;
-    if (is_control) tunnel::StoreShared(session.control_count, control_count);
-    if (is_control || match_.mode == SessionMode::kTranslateAndReport ||
-        control_count != tunnel::LoadShared(session.settled_control_count)) {
-      SegmentEvent& event = StartEvent(direction);
-      event.sequence = sequence;
-      event.numbers = numbers;
-      event.previous_numbers = {ReadSequenceNumbers(session, Direction::kOutbound),
-                                ReadSequenceNumbers(session, Direction::kInbound)};
-      event.tcp_flags = flags;
-      event.control_count = control_count;
-    }
-    if ((flags & (tcp::kAck | tcp::kRst)) == tcp::kAck) {
-      WriteSequenceNumbers(session, direction, numbers);
-    }
-  }
-
-  void TrackDatagram(Direction direction, const uint8_t* payload, const uint8_t* end) {
-    if (match_.mode != SessionMode::kTranslateAndReport) return;
-    // A DNS session that loses an event only gets the ordinary UDP timeout.
-    const Sender sender{TrafficClass::kTenantEvent, ToNumber(match_.binding.tenant)};
-    if (!TryTakeTokens(sender.GetAccount(), 1)) {
-      return RecordLostEvent(shard_, verdict_.worker_index, *match_.session);
-    }
-    SegmentEvent& event = StartEvent(direction);
-    constexpr size_t kMinSize = kTransportOffset + packet::udp::kHeaderSize + sizeof(uint32_t);
-    if (packet_.size >= kMinSize && payload + sizeof(uint32_t) <= end) {
-      event.sequence = Load32(payload);
-    }
-  }
-
-  SegmentEvent& StartEvent(Direction direction) {
-    verdict_.has_event = true;
-    verdict_.event.session_index = match_.session_index;
-    verdict_.event.session_version = match_.session_version;
-    verdict_.event.direction = direction;
-    return verdict_.event;
   }
 
   template <Direction kDirection>

@@ -101,7 +101,6 @@ TEST_F(TranslatorTest, PacketsOfASessionAreTranslatedBothWays) {
   EXPECT_EQ(verdict.delivery.attachment, flow_.attachment);
   EXPECT_EQ(verdict.delivery.stamp.map_version, 5);
   EXPECT_TRUE(tunnel::IsAuthentic(verdict.delivery, flow_.GetLocation().key, reply));
-  EXPECT_FALSE(verdict.has_event);
 }
 
 TEST_F(TranslatorTest, OneSendersFloodLeavesTokensForOthersOfItsClass) {
@@ -278,42 +277,16 @@ TEST_F(TranslatorTest, DatagramAboveTheMaximumAgeIsDropped) {
   EXPECT_EQ(Process(datagram).outcome, Counter::kStaleDatagram);
 }
 
-TEST_F(TranslatorTest, FinReportsSegmentsUntilTheWorkerHasSettledIt) {
-  SendOutbound(flow_, {.sequence = 100, .ack = 500, .payload = "abc"});
-  SendInbound(flow_, {.sequence = 500, .ack = 103});
-  const Verdict fin =
-      SendOutbound(flow_, {.tcp_flags = tcp::kFin | tcp::kAck, .sequence = 103, .ack = 500});
-  ASSERT_TRUE(fin.has_event);
-  EXPECT_EQ(fin.outcome, Counter::kOutboundTranslated);
-  EXPECT_EQ(fin.event.numbers, (SequenceNumbers{104, 500}));
-  EXPECT_EQ(fin.event.previous_numbers, (std::array<SequenceNumbers, 2>{{{103, 500}, {500, 103}}}));
-  const Verdict ack = SendInbound(flow_, {.sequence = 500, .ack = 104});
-  ASSERT_TRUE(ack.has_event);
-
-  // A RST that passes before the worker has read those events is not settled with them.
-  const Verdict reset = SendInbound(flow_, {.tcp_flags = tcp::kRst, .sequence = 9999});
-  worker_.sessions.SettleEvents(ack.event);
-  EXPECT_TRUE(SendOutbound(flow_).has_event);
-  worker_.sessions.SettleEvents(reset.event);
-  EXPECT_FALSE(SendOutbound(flow_).has_event);
-  EXPECT_EQ(worker_.sessions.GetSequenceNumbers(index_, Direction::kInbound),
-            (SequenceNumbers{500, 104}));
-
-  EXPECT_EQ(worker_.sessions.FindBinding(fin.event)->public_port, flow_.binding.public_port);
-  SessionIndex index = index_;
-  do {
-    worker_.sessions.RemoveSession(index);
-    index = worker_.AddSession(flow_).value();
-  } while (index != index_);
-  EXPECT_EQ(worker_.sessions.FindBinding(fin.event), nullptr);
-}
-
-TEST_F(TranslatorTest, OnlyAnExpectedSynAckIsTranslated) {
-  const PacketSpec syn_ack{.tcp_flags = tcp::kSyn | tcp::kAck, .tcp_options = {2, 4, 0x05, 0xb4}};
-  EXPECT_EQ(SendInbound(flow_, syn_ack).outcome, Counter::kPassedToWorker);
-  worker_.sessions.SetMode(index_, SessionMode::kTranslateAndReport);
+TEST_F(TranslatorTest, SynAckIsTranslatedIfItsMssCanBeClamped) {
+  constexpr uint8_t kSynAck = tcp::kSyn | tcp::kAck;
   EXPECT_EQ(SendOutbound(flow_, {.tcp_flags = tcp::kSyn}).outcome, Counter::kPassedToWorker);
-  EXPECT_TRUE(SendInbound(flow_, syn_ack).has_event);
+  EXPECT_EQ(SendInbound(flow_, {.tcp_flags = tcp::kSyn}).outcome, Counter::kPassedToWorker);
+  EXPECT_EQ(
+      SendInbound(flow_, {.tcp_flags = kSynAck, .tcp_options = {1, 1, 1, 1, 2, 4, 0x05, 0xb4}})
+          .outcome,
+      Counter::kPassedToWorker);
+  EXPECT_EQ(SendInbound(flow_, {.tcp_flags = kSynAck, .tcp_options = {2, 4, 0x05, 0xb4}}).outcome,
+            Counter::kInboundTranslated);
   EXPECT_EQ(Load16(&output_[output_.size() - 2]), 1360);
   EXPECT_TRUE(packet::HasValidChecksums(GetPacket<tunnel::HopHeader>()));
 }
@@ -407,38 +380,26 @@ TEST_F(TranslatorTest, FullTableRefusesASessionAndReusesFreedEntries) {
   ExpectTranslated(last_flow);
 }
 
-// A CPU that runs `interrupt` between the lookup of a reporting UDP session and its writes to it.
-struct InterruptedCpu : NativeFastPath {
-  uint64_t* GetTokenBucket(Account /*account*/) const {
-    interrupt();
-    return nullptr;
-  }
-
-  std::function<void()> interrupt;
-};
-
 TEST_F(TranslatorTest, PacketOfARemovedSessionLeavesNoTraceInTheNextSessionOfAFullTable) {
   const TestFlow old_flow(2, Protocol::kUdp);
-  const SessionIndex old_index = *worker_.AddSession(old_flow, SessionMode::kTranslateAndReport);
+  const SessionIndex old_index = *worker_.AddSession(old_flow, SessionMode::kTranslate);
   for (uint32_t number = 3; worker_.sessions.HasFreeEntry(); ++number) {
     ASSERT_TRUE(worker_.AddSession(TestFlow(number, Protocol::kUdp)));
   }
   const TestFlow new_flow(1000, Protocol::kUdp);
-  std::optional<SessionIndex> new_index;
-  const auto replace_session = [&] {
-    worker_.sessions.RemoveSession(old_index);
-    new_index = worker_.AddSession(new_flow);
-  };
-  InterruptedCpu cpu{{tables_, 1}, replace_session};
+  NativeFastPath cpu{tables_, 1};
   PacketBuffer packet = old_flow.BuildInboundPacket();
   Verdict verdict;
   Translator(cpu, tables_.shard(), ToNanoseconds(now_), verdict)
       .ProcessPlainPacket(packet.data(), packet.data() + packet.size());
   ASSERT_EQ(verdict.outcome, Counter::kInboundTranslated);
+  // The CPU has not finished that packet, so it may still write to the entry.
+  worker_.sessions.RemoveSession(old_index);
+  EXPECT_EQ(worker_.AddSession(new_flow), std::nullopt);
 
   packet = old_flow.BuildInboundPacket();
   cpu.ProcessPlainPacket(now_, packet);  // It ends the pin.
-  if (!new_index) new_index = worker_.AddSession(new_flow);
+  const std::optional<SessionIndex> new_index = worker_.AddSession(new_flow);
   ASSERT_EQ(new_index, old_index);
   EXPECT_EQ(worker_.sessions.GetLastPacketTime(old_index, now_), std::nullopt);
 }

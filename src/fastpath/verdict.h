@@ -18,13 +18,11 @@ struct Verdict {
   Counter outcome = Counter::kMalformedDatagram;
   uint8_t worker_index = 0;
   bool is_probe = false;     // The caller must get the outcome from AnswerProbe().
-  bool has_event = false;    // The worker `worker_index` must get `event`.
   bool has_credit = false;   // The input is for the worker's queue of first packets.
   uint16_t packet_size = 0;  // Of a translated packet, without any padding after it.
   Sender sender;             // Of a packet that is translated or passed to a worker.
   tunnel::HopHeader hop;     // Of the input, for CountDatagram().
   tunnel::AttachedHeader delivery;
-  SegmentEvent event;
 };
 
 // Counts a refusal of the first packet of `verdict`, and returns its credit if it has one. The

@@ -121,10 +121,10 @@ std::optional<Time> FlowScanner::CheckEntry(Time now, FlowIndex index) {
 
   const Duration timeout = GetNoticeTimeout(*attachment.timeouts, phase);
   if (timeout == 0s) return expiry_time;
-  const bool is_finished = phase == FlowPhase::kClosed || phase == FlowPhase::kAnsweredDns;
+  // A finished flow expects no packet, and a connect's next SYN can open another session.
+  const Time timeout_start = phase == FlowPhase::kHalfClosed ? idle_start : packet_time;
   const Time notice_time =
-      std::max(suspension_end_, (is_finished ? packet_time : idle_start) +
-                                    std::max({timeout, max_packet_age_, kMaxAckDelay}));
+      std::max(suspension_end_, timeout_start + std::max({timeout, max_packet_age_, kMaxAckDelay}));
   if (now < notice_time) return std::min(notice_time, expiry_time);
   const int doubling_count = std::min<int>(entry.notice_count, kMaxRetryDoublingCount);
   QueueNotice(index);

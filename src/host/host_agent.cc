@@ -61,16 +61,6 @@ bool IsCopyObsolete(const FlowStore& flows, Bytes datagram) {
   return entry != nullptr && entry->tcp.IsCopyObsolete(packet->segment);
 }
 
-packet::ConnectionReport GetReport(const FlowEntry* entry) {
-  using enum packet::ConnectionState;
-  if (entry == nullptr || !entry->id.IsTcp()) return {};
-  const FlowPhase phase = entry->GetPhase();
-  return {phase == FlowPhase::kClosed    ? kClosed
-          : phase == FlowPhase::kOpening ? kOpening
-                                         : kOpen,
-          entry->tcp.vm_end(), entry->tcp.vm_ack()};
-}
-
 }  // namespace
 
 HostAgent::HostAgent(const HostConfig& config, const HostEnvironment& environment, Random random,
@@ -402,20 +392,13 @@ void HostAgent::AnswerQuery(Time now, Endpoint shard, AttachedVm& vm, const Pack
   // The announcement of an expiry gets an answer only if that delays the expiry.
   const Duration idle_duration = packet::GetReachabilityDuration(query);
   const Duration delay = outages_.GetDelay(now - idle_duration);
-  if (idle_duration == packet::kExpiredSessionDuration || (idle_duration > 0s && delay == 0s)) {
-    return;
-  }
+  if (idle_duration > 0s && delay == 0s) return;
   if (!vm.keys) return drops_.Add(Drop::kNotAttached);
-  std::optional<packet::ConnectionProbe> probe = packet::ReadConnectionProbe(query);
-  if (probe) {
-    probe->report =
-        GetReport(flows_.FindEntry(GetFlowId(vm.GetKey(), query, packet::Direction::kInbound)));
-  }
   packet::ResponseBuffer answer_buffer;
   const Bytes answer = packet::BuildReachabilityMessage(
       packet::IcmpError::kReachabilityAnswer,
       {TenantId{}, query.flow_protocol, query.flow_destination, query.flow_source},
-      packet::GetQueryingSlice(query), answer_buffer, delay, probe);
+      packet::GetQueryingSlice(query), answer_buffer, delay);
   const PacketView packet = packet::ParsePacket(answer);
   if (vm.limiter.AdmitAnswer(now)) {
     SendToSlice(now, vm, packet, HashFlow(flow_hash_seed_, vm.token.vm, packet), FlowVerdict(),

@@ -20,7 +20,7 @@ inline constexpr Duration kCheckpointBatchInterval = 5ms;
 // explains the design.
 class CheckpointSchedule {
  public:
-  static constexpr size_t kMaxIdsPerRecord = 21;
+  static constexpr size_t kMaxIdsPerRecord = 29;
   // Logs one record with the checkpoints of the sessions, and returns its log index.
   using RecordWriter = absl::FunctionRef<uint64_t(std::span<const SessionId>)>;
 

@@ -6,17 +6,13 @@
 
 namespace shardnat::nat {
 
-// Sessions for which an owner has to send a packet, at an even rate.
+// Sessions for which an owner has to send a packet, at an even rate. A queue that has all of the
+// table's sessions takes 20 s.
 class PacedQueue {
  public:
-  enum class Pacing : uint8_t {
-    kByTableSize,  // A queue that has all of the table's sessions takes 20 s.
-    kByBacklog,    // The longest backlog since the queue was empty takes 1 s.
-  };
-
   // `store` must outlive the queue.
-  PacedQueue(const SessionStore& store, Arena& arena, Pacing pacing = Pacing::kByTableSize)
-      : store_(store), pacing_(pacing), ids_(arena, store.GetPortSpace().GetPortCount() + 1) {}
+  PacedQueue(const SessionStore& store, Arena& arena)
+      : store_(store), ids_(arena, store.GetPortSpace().GetPortCount() + 1) {}
 
   void InsertSession(const Session& session) { ids_.InsertId(store_.GetId(session)); }
   void EraseSession(SessionId id) { ids_.EraseId(id); }
@@ -25,9 +21,7 @@ class PacedQueue {
 
  private:
   const SessionStore& store_;
-  const Pacing pacing_;
   IdSet ids_;
-  size_t max_backlog_size_ = 0;
   Time next_step_time_;
 };
 

@@ -53,7 +53,7 @@ PortAllocator::Choice PortAllocator::ChoosePort(const packet::FlowKey& flow, VmI
   const bool is_within_share = usage.IsWithinShare(alpha_, free_count);
   // A quarantined port already counts against the tenant's share.
   if (own_port && (is_within_share || pool_.GetState(*own_port) == PortState::kQuarantined)) {
-    return {.port = *own_port, .is_own_port = true};
+    return {.port = *own_port};
   }
   if (free_count == 0) return {.refusal = PortRefusal::kExhausted};
   if (!is_within_share) return {.refusal = PortRefusal::kFairShare};

@@ -59,7 +59,6 @@ class PortAllocator {
   struct Choice {
     PortIndex port = 0;  // Valid if `refusal` is kNone.
     PortRefusal refusal = PortRefusal::kNone;
-    bool is_own_port = false;  // The flow's previous session had it.
   };
 
   PortAllocator(Arena& arena, const Settings& settings, const PortSpace& ports, Random& random);

@@ -58,9 +58,7 @@ Tick ReachabilityChecks::GetRetryInterval(const Session& session) const {
 
 Tick ReachabilityChecks::GetCheckInterval(const Session& session) const {
   if (GetQueryCount(session) != 0) return GetRetryInterval(session);
-  // Most sessions are finished ones, and nearly all of those expire before this check.
-  const Tick timeout = ToTickCount(lifetimes_.GetIdleTimeout(session));
-  return lifetimes_.IsFinished(session) ? 2 * timeout : timeout / 4 + 1;
+  return ToTickCount(lifetimes_.GetIdleTimeout(session)) / 4 + 1;
 }
 
 bool ReachabilityChecks::IsDue(Tick tick, const Session& session) const {

@@ -101,7 +101,6 @@ absl::Status RecordApplier::ApplyEntry(Time now, const CreateRecord& record) {
                                   ToString(record.binding.public_endpoint));
   }
   Session& session = table_.AddSession(now, record, SessionStatus::kLive);
-  session.MarkInherited();
   AwaitAppliedCommit(session);
   table_.MirrorSession(session);
   table_.ReportFlowEvent(now, FlowEvent::Kind::kCreated, session);

@@ -13,7 +13,6 @@
 #include "base/field_codec.h"
 #include "base/status.h"
 #include "nat/session.h"
-#include "nat/tcp_tracker.h"
 #include "nat/tick.h"
 #include "packet/flow_key.h"
 
@@ -21,7 +20,7 @@ namespace shardnat::nat {
 
 // The type bytes from this value up are free for other records in the same log.
 inline constexpr uint8_t kRecordTypeLimit = 64;
-inline constexpr size_t kMaxEncodedRecordSize = 88;
+inline constexpr size_t kMaxEncodedRecordSize = 64;
 
 // Each record's VisitFields() lists its fields in wire order, for both encoding and decoding.
 
@@ -42,10 +41,9 @@ struct Binding {
 
 // What packets change in a session.
 struct FlowProgress {
-  FlowState flow_state = 0;
+  IdleState idle_state = IdleState::kCurrent;
   Tick last_packet_age = 0;
   Tick takeover_age = 0;  // Of the last loss of a replica that may have translated a later packet.
-  TcpTracker tcp_tracker;
   uint8_t query_count = 0;  // See ReachabilityChecks.
   uint8_t is_expiring = 0;
   uint8_t has_ended = 0;
@@ -53,26 +51,23 @@ struct FlowProgress {
   tunnel::ConnectionNumber connection_number;
 
   constexpr void VisitFields(auto visit) {
-    visit(flow_state, last_packet_age, takeover_age, query_count, is_expiring, has_ended,
+    visit(idle_state, last_packet_age, takeover_age, query_count, is_expiring, has_ended,
           is_number_uncommitted);
     VisitNumber(connection_number, visit);
-    tcp_tracker.VisitFields(visit);
   }
 };
 
 struct CreateRecord {
   Binding binding;
-  uint32_t syn_sequence = 0;  // Only for TCP.
   tunnel::ConnectionNumber connection_number;
 
   constexpr void VisitFields(auto visit) {
     binding.VisitFields(visit);
-    visit(syn_sequence);
     VisitNumber(connection_number, visit);
   }
 };
 
-// Logged at once for a change of the flow state, and otherwise as a checkpoint.
+// Logged at once for a change of the state or the number, and otherwise as a checkpoint.
 struct UpdateRecord {
   Endpoint public_endpoint;
   FlowProgress progress;

@@ -7,12 +7,7 @@ std::string_view GetStateName(const Session& session) {
     return "pending";
   if (session.status == SessionStatus::kDeleting) return "deleting";
   if (session.status == SessionStatus::kUnconfirmed) return "unconfirmed";
-  if (session.has_ended) return "ended";
-  if (session.protocol != packet::Protocol::kTcp) return "active";
-  if (IsClosed(session.flow_state)) return "closed";
-  if ((session.flow_state & kAnswered) == 0) return "opening";
-  return (session.flow_state & (kOutboundFinished | kInboundFinished)) == 0 ? "established"
-                                                                            : "half_closed";
+  return session.has_ended ? "ended" : "active";
 }
 
 }  // namespace shardnat::nat

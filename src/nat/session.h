@@ -6,14 +6,14 @@
 #include "base/address.h"
 #include "base/ids.h"
 #include "nat/arena.h"
-#include "nat/dns_tracker.h"
-#include "nat/tcp_tracker.h"
 #include "nat/tick.h"
 #include "packet/flow_key.h"
 #include "packet/packet_view.h"
 #include "tunnel/packet_marks.h"
 
 namespace shardnat::nat {
+
+using packet::Direction;
 
 // A session's index in one table, from 1. Ids are dense, reused, and differ between replicas.
 using SessionId = uint32_t;
@@ -30,6 +30,15 @@ enum class SessionStatus : uint8_t {
   kRestoring,    // Its Delete is revoked by a record that is not committed. Outbound packets wait.
 };
 
+enum class IdleState : uint8_t {
+  kCurrent,
+  // The timeout has passed since the last known packet, and the session remains only because a
+  // failed owner may have translated a later one. Further takeovers do not extend its life, so a
+  // packet must wait until the buddy has left this state.
+  kOverdue,
+  kRenewing,  // The Update that ends kOverdue may not be committed yet.
+};
+
 // Binds one flow to one public endpoint.
 // The flow's fields are stored separately so that a session fills exactly one cache line.
 struct alignas(kCacheLineSize) Session {
@@ -38,28 +47,24 @@ struct alignas(kCacheLineSize) Session {
   Ipv4Address inside_address;
   Ipv4Address remote_address;
   Ipv4Address public_address;
-  Tick last_packet_tick = 0;
-  // The owner is about to delete the session, so the fast paths of both replicas leave its packets
-  // to the owner's worker. Such a packet clears the flag.
-  bool is_expiring = false;
-  SliceId referrer = kNoReferrer;  // The slice that had no port for the flow and sent it here.
-  union {
-    TcpTracker tcp_tracker{};  // If `protocol` is kTcp.
-    DnsTracker dns_tracker;    // Otherwise. It is not replicated.
-  };
-  packet::Protocol protocol : 5 = packet::Protocol::kTcp;
-  SessionStatus status : 3 = SessionStatus::kFree;
-  FlowState flow_state = 0;
   uint16_t inside_port = 0;
   uint16_t remote_port = 0;
   uint16_t public_port = 0;
+  SliceId referrer = kNoReferrer;  // The slice that had no port for the flow and sent it here.
+  packet::Protocol protocol = packet::Protocol::kTcp;
+  SessionStatus status = SessionStatus::kFree;
+
+  IdleState idle_state = IdleState::kCurrent;
+  // The owner is about to delete the session, so the fast paths of both replicas leave its packets
+  // to the owner's worker. Such a packet clears the flag.
+  bool is_expiring = false;
   // The flow has ended and has left its tenant's cap, but a deposed replica may still translate it.
   // So the session keeps its port, and the flow's next admission revives it.
   bool has_ended = false;
   // A takeover may still lose `connection_number`, so a packet that can open a session must wait.
   bool is_number_uncommitted = false;
-  // The highest of the flow's packets. See tunnel::CloseNotice.
-  tunnel::ConnectionNumber connection_number;
+  Tick last_packet_tick = 0;                   // Or the time of the end, if that is later.
+  tunnel::ConnectionNumber connection_number;  // The highest of the flow's packets.
 
   bool CanTranslate() const { return status == SessionStatus::kLive && !has_ended; }
   // For a packet that can open a session. Otherwise a late notice could end its connection.
@@ -73,34 +78,19 @@ struct alignas(kCacheLineSize) Session {
     return {tenant, protocol, GetInsideEndpoint(), GetRemoteEndpoint()};
   }
 
-  // For a session that another owner may have tracked packets of.
-  void MarkInherited() {
-    protocol == packet::Protocol::kTcp ? tcp_tracker.MarkInherited() : dns_tracker.GiveUp();
-  }
-
   // Whether the inbound, unfragmented `packet` belongs to this session.
   bool IsDestinationOf(const packet::PacketView& packet) const {
     return protocol == packet.flow_protocol && GetRemoteEndpoint() == packet.flow_source &&
            GetPublicEndpoint() == packet.flow_destination;
   }
-  // True if the outbound `packet` starts a new connection on the tuple of this closed one.
-  bool IsReopenedBy(const packet::PacketView& packet) const {
-    return packet.IsInitialSyn() && IsClosed(flow_state);
-  }
-  // Whether the outbound `packet` is a SYN that has not been tracked on this session before.
-  bool MayBeRestartedBy(const packet::PacketView& packet) const {
-    return packet.IsInitialSyn() && !tcp_tracker.HasTrackedSyn(packet);
-  }
-  // Whether `packet` must not be tracked or translated before a renewal. See kOverdue.
+  // Whether `packet` must not be tracked or translated before a renewal. See IdleState.
   bool NeedsRenewalFor(const packet::PacketView& packet) const {
-    return (flow_state & (kOverdue | kRenewing)) != 0 &&
-           packet.kind != packet::PacketKind::kIcmpError;
+    return idle_state != IdleState::kCurrent && packet.kind != packet::PacketKind::kIcmpError;
   }
 };
-static_assert(sizeof(Session) == 2 * kCacheLineSize);
+static_assert(sizeof(Session) == kCacheLineSize);
 
-// "pending", "deleting", "unconfirmed" or "ended"; for a live TCP session "opening", "established",
-// "half_closed" or "closed"; for any other live session "active".
+// "pending", "active", "ended", "deleting" or "unconfirmed".
 std::string_view GetStateName(const Session& session);
 
 }  // namespace shardnat::nat

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <optional>
 
-#include "packet/responses.h"
-
 namespace shardnat::nat {
 namespace {
 
@@ -32,20 +30,10 @@ void SessionExpiry::SetTimeoutPolicy(const TimeoutPolicy& policy) {
   if (lifetimes_.SetTimeoutPolicy(policy)) timers_.FireAllEarly();
 }
 
-void SessionExpiry::RecordUnseenPackets(Time time) {
-  if (lifetimes_.RecordUnseenPackets(time)) timers_.FireAllEarly();
-}
-
 void SessionExpiry::StartOwning() {
   first_position_ = last_announcement_position_ + 1;
   reported_position_ = 0;
-  report_time_ = Time::min();
   timers_.FireAllEarly();
-}
-
-void SessionExpiry::RecordBuddyReport(Time time, uint64_t commit_index) {
-  report_time_ = time;
-  reported_position_ = ToPosition(commit_index);
 }
 
 Time SessionExpiry::RunTimers(Time now, VmProber& prober) {
@@ -70,20 +58,13 @@ Time SessionExpiry::RunTimers(Time now, VmProber& prober) {
   return std::max({clock.ToTime(timers_.GetNextDeadline()), next_step_time_, now});
 }
 
-Time SessionExpiry::SendProbes(Time now, VmProber& prober) {
-  const Tick tick = table_.clock().ToTick(now);
-  const auto send_keepalive = [&](const Session& session, uint32_t probe_id) {
-    prober.SendKeepalive(session, probe_id);
-  };
+Time SessionExpiry::SendQueries(Time now, VmProber& prober) {
   const auto send_query = [&](const Session& session) {
     logger_.ScheduleCheckpoint(now, session);
     table_.MirrorSession(session);
-    // See PacketTracker::TrackAnswerWithoutReport(). The answer to this `probe_id` closes nothing.
-    if (IsClosed(session.flow_state)) return prober.SendKeepalive(session, /*probe_id=*/0);
     prober.SendReachabilityQuery(session, /*idle_duration=*/0s);
   };
-  const Time keepalive_time = timers_.probes().SendProbes(now, tick, send_keepalive);
-  return std::min(keepalive_time, timers_.reachability().SendQueries(now, tick, send_query));
+  return timers_.reachability().SendQueries(now, table_.clock().ToTick(now), send_query);
 }
 
 void SessionExpiry::AddToBacklog(uint64_t log_index) {
@@ -114,8 +95,8 @@ void SessionExpiry::HandleTimer(Time now, Tick tick, Session& session, VmProber&
     if (session.status == SessionStatus::kLive && log_index != 0) AddToBacklog(log_index);
     return;
   }
-  if (const std::optional<MirroredActivity> activity = table_.mirror().ReadActivity(now, id)) {
-    tracker_.TrackActivity(now, session, *activity);
+  if (const std::optional<Time> time = table_.mirror().ReadLastPacketTime(now, id)) {
+    tracker_.TrackActivity(now, session, *time);
   }
 
   const Tick expiry_tick =
@@ -126,18 +107,17 @@ void SessionExpiry::HandleTimer(Time now, Tick tick, Session& session, VmProber&
   }
   const Tick due_tick = expiry_tick - SessionTimers::GetNoticeTickCount(session);
   if (due_tick > tick) {
-    const Tick next_tick = std::min({due_tick, timers_.probes().QueueIfDue(tick, session),
-                                     timers_.reachability().QueueIfDue(tick, session)});
+    const Tick next_tick = std::min(due_tick, timers_.reachability().QueueIfDue(tick, session));
     timers_.SetTimer(id, std::max(next_tick, tick + 1));
   } else if (due_tick != expiry_tick) {
     AnnounceExpiry(now, session, prober);
     timers_.SetTimer(id, std::max(expiry_tick, tick + kMinNoticeTickCount));
-  } else if (!IsBuddyActivityKnown(session, expiry_tick)) {
+  } else if (!IsBuddyActivityKnown(session)) {
     timers_.SetTimer(id, tick + 1);
   } else if (lifetimes_.GetOverdueExpiryTick(session) > tick) {
-    tracker_.ChangeFlowState(now, session, session.flow_state | kOverdue);
+    tracker_.ChangeIdleState(now, session, IdleState::kOverdue);
   } else {
-    DeleteAfterLeases(tick, session, prober);
+    DeleteAfterLeases(tick, session);
   }
 }
 
@@ -146,25 +126,19 @@ void SessionExpiry::AnnounceExpiry(Time now, Session& session, VmProber& prober)
   table_.MirrorSession(session);
   AddToBacklog(logger_.LogUpdate(now, session));
   announcement_positions_[table_.GetId(session)] = last_announcement_position_;
-  // The query also makes the host's limiter forget a UDP or ping flow.
-  if (session.protocol != packet::Protocol::kTcp || lifetimes_.CanOutageDelayExpiry(session)) {
+  if (lifetimes_.CanOutageDelayExpiry()) {
     prober.SendReachabilityQuery(session,
                                  std::max(lifetimes_.GetIdleDuration(now, session), kTickDuration));
   }
 }
 
-bool SessionExpiry::IsBuddyActivityKnown(const Session& session, Tick expiry_tick) const {
-  return session.is_expiring ? announcement_positions_[table_.GetId(session)] <= reported_position_
-                             : table_.clock().ToTime(expiry_tick) <= report_time_;
+bool SessionExpiry::IsBuddyActivityKnown(const Session& session) const {
+  return announcement_positions_[table_.GetId(session)] <= reported_position_;
 }
 
-void SessionExpiry::DeleteAfterLeases(Tick tick, Session& session, VmProber& prober) {
+void SessionExpiry::DeleteAfterLeases(Tick tick, Session& session) {
   const Tick lease_end_tick = lifetimes_.GetDeposedLeaseEndTick(session);
   if (lease_end_tick > tick) return timers_.SetTimer(table_.GetId(session), lease_end_tick);
-  // A host that has answered the announcement cannot tell whether that has delayed the expiry.
-  if (session.protocol != packet::Protocol::kTcp && lifetimes_.HasHostAnswered(session)) {
-    prober.SendReachabilityQuery(session, packet::kExpiredSessionDuration);
-  }
   logger_.Delete(session);
 }
 

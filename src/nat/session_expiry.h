@@ -8,13 +8,11 @@
 
 namespace shardnat::nat {
 
-// Sends the packets with which an owner finds out whether a flow still exists.
+// Asks a session's host whether the flow's packets can have reached the shard.
 class VmProber {
  public:
   virtual ~VmProber() = default;
 
-  // See ProbeSchedule.
-  virtual void SendKeepalive(const Session& session, uint32_t probe_id) = 0;
   // With an `idle_duration` of 0, see ReachabilityChecks. Otherwise the host answers only if it may
   // have lost a packet in that time: see SessionLifetimes::RecordHostOutage().
   virtual void SendReachabilityQuery(const Session& session, Duration idle_duration) = 0;
@@ -34,18 +32,15 @@ class SessionExpiry {
   void HandleDetach(VmId vm) { table_.vm_index().QueueScan(vm); }
   // Applies to existing sessions too. Every timeout must be valid.
   void SetTimeoutPolicy(const TimeoutPolicy& policy);
-  // Packets up to `time` may have been translated without this table learning of them. Its sessions
-  // then live, and are probed, as after a takeover at that time. For every role.
-  void RecordUnseenPackets(Time time);
 
   void StartOwning();
-  // The tracker has got the buddy's whole activity up to `time`, at which the log was committed up
+  // The tracker has got the buddy's whole activity up to a time at which the log was committed up
   // to `commit_index`. No session expires without such a report.
-  void RecordBuddyReport(Time time, uint64_t commit_index);
+  void RecordBuddyReport(uint64_t commit_index) { reported_position_ = ToPosition(commit_index); }
   // Does a bounded amount of work and returns the time of the next call.
   Time RunTimers(Time now, VmProber& prober);
-  // Likewise, for the keepalives and queries that the timers have queued.
-  Time SendProbes(Time now, VmProber& prober);
+  // Likewise, for the queries that the timers have queued.
+  Time SendQueries(Time now, VmProber& prober);
 
  private:
   // Orders the announcements of all ownerships.
@@ -55,8 +50,8 @@ class SessionExpiry {
   bool IsVmDetached(Time now, const Session& session) const;
   void HandleTimer(Time now, Tick tick, Session& session, VmProber& prober);
   void AnnounceExpiry(Time now, Session& session, VmProber& prober);
-  bool IsBuddyActivityKnown(const Session& session, Tick expiry_tick) const;
-  void DeleteAfterLeases(Tick tick, Session& session, VmProber& prober);
+  bool IsBuddyActivityKnown(const Session& session) const;
+  void DeleteAfterLeases(Tick tick, Session& session);
 
   SessionTable& table_;
   SessionLogger& logger_;
@@ -72,7 +67,6 @@ class SessionExpiry {
   uint64_t last_announcement_position_ = 0;
   size_t uncommitted_announcement_count_ = 0;  // An upper bound.
   uint64_t reported_position_ = 0;
-  Time report_time_ = Time::min();
 };
 
 }  // namespace shardnat::nat

@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <optional>
 #include <span>
-#include <utility>
 
 #include "base/outage_history.h"
 #include "nat/records.h"
@@ -16,8 +15,8 @@ namespace shardnat::nat {
 // What a new owner's table may lack of the packets that earlier owners have translated.
 enum class Inheritance : uint8_t {
   kComplete,  // Nothing, as after a handoff.
-  kRecent,    // Checkpoints, and Updates for which no packet waits.
-  kLagging,   // Also the Updates of handshakes and renewals.
+  kRecent,    // Checkpoints.
+  kLagging,   // Also the Updates of renewals.
 };
 
 // Computes how long each session of one table lives, from its timeout, its last known packet and
@@ -38,55 +37,34 @@ class SessionLifetimes {
   // Until `end_time` a replaced buddy may translate the sessions that existed at
   // `replacement_time`, so they are not deleted. Both are Time::min() if there is no such buddy.
   void SetStaleLease(Time replacement_time, Time end_time);
-  // See SessionExpiry::RecordUnseenPackets(). Returns whether it has changed anything.
-  bool RecordUnseenPackets(Time time) {
-    const Tick tick = clock_.ToTick(time) + 1;
-    return std::exchange(takeover_tick_, std::max(takeover_tick_, tick)) < tick;
+  // Packets up to `time` may have been translated without this table learning of them. Its sessions
+  // then live as after a takeover at that time. For every role.
+  void RecordUnseenPackets(Time time) {
+    takeover_tick_ = std::max(takeover_tick_, clock_.ToTick(time) + 1);
   }
   std::optional<Time> GetUnseenPacketsTime() const {
     return takeover_tick_ == 0 ? std::nullopt : std::optional(clock_.ToTime(takeover_tick_ - 1));
   }
-  Tick GetUnseenPacketsTick() const { return takeover_tick_; }  // The one after that time, or 0.
-  Time GetPreviousLeaseEndTime() const { return previous_lease_end_time_; }
 
   void PrefetchHistory(SessionId id) const { PrefetchRange(&history_[id], 1); }
   void RecordCreation(Time now, Session& session);
-  void SetFlowState(Session& session, FlowState state);
+  void SetIdleState(Session& session, IdleState state);
   // Whether a kLagging takeover has yet to be applied to `session`.
   bool IsOutdated(const Session& session) const {
     return session.last_packet_tick < lagging_takeover_tick_;
   }
-  // Applies that takeover to the outdated `session`, except for the flow state, which it returns.
-  FlowState ApplyLaggingTakeover(Session& session) const;
 
-  // Whether an owner has failed during the life of `session`, so that packets may be untracked.
-  bool IsOlderThanTakeover(const Session& session) const {
-    return GetTakeoverTick(session) > GetHistory(session).creation_tick;
-  }
   Duration GetAge(Time now, const Session& session) const;
   Duration GetIdleDuration(Time now, const Session& session) const;
-  const IdleTimeouts& GetTimeouts(TenantId tenant) const;
   Duration GetIdleTimeout(const Session& session) const;
-  // Whether `session` has the short timeout of a closed connection or an answered DNS query.
-  bool IsFinished(const Session& session) const;
   Tick GetLastPacketTick(const Session& session) const {
     return std::max(session.last_packet_tick, lagging_takeover_tick_);
   }
   // When `session` is deleted or becomes overdue.
   Tick GetExpiryTick(const Session& session) const;
-  // Finished sessions expect no packet, and a delay would multiply their share of the tenant's cap.
-  // An unanswered connect needs no delay, because its next SYN can open another session.
-  bool CanOutageDelayExpiry(const Session& session) const {
-    const bool is_connecting =
-        session.protocol == packet::Protocol::kTcp && (GetEffectiveState(session) & kAnswered) == 0;
-    return outage_extension_ > 0s && !IsFinished(session) && !is_connecting;
-  }
+  bool CanOutageDelayExpiry() const { return outage_extension_ > 0s; }
   // The outages of the session's host postpone the start of its idle timeout by `delay`.
   void RecordHostOutage(const Session& session, Duration delay);
-  // Whether the host has answered a query since the last packet of `session`.
-  bool HasHostAnswered(const Session& session) const {
-    return GetHistory(session).host_outage_tick >= session.last_packet_tick;
-  }
   // Whether this worker may have lost a packet that arrived after the start of `tick`.
   bool HasOutageSince(Tick tick) const;
   // When the timeout ends of the last packet that an outage may have lost, or 0.
@@ -113,7 +91,7 @@ class SessionLifetimes {
   };
 
   History& GetHistory(const Session& session) const { return history_[store_.GetId(session)]; }
-  FlowState GetEffectiveState(const Session& session) const;
+  IdleState GetEffectiveState(const Session& session) const;
   // The last takeover, by any replica, that may have lost a checkpoint of `session`.
   Tick GetTakeoverTick(const Session& session) const;
   // Until when the owner that lost that takeover may have translated packets of `session`.
@@ -132,7 +110,6 @@ class SessionLifetimes {
   // Both are 0 unless a replaced buddy may have a lease.
   Tick buddy_replacement_tick_ = 0;
   Tick stale_lease_end_tick_ = 0;
-  Time previous_lease_end_time_;
 };
 
 }  // namespace shardnat::nat

@@ -54,9 +54,9 @@ void SessionLogger::StopOwning() {
 }
 
 SessionLogger::CreateResult SessionLogger::Create(Time now, const packet::FlowKey& flow, VmId vm,
-                                                  uint32_t syn_sequence, SliceId referrer,
-                                                  absl::FunctionRef<bool(Endpoint)> is_withheld,
-                                                  tunnel::ConnectionNumber connection_number) {
+                                                  tunnel::ConnectionNumber connection_number,
+                                                  SliceId referrer,
+                                                  absl::FunctionRef<bool(Endpoint)> is_withheld) {
   SHARDNAT_CHECK(table_.IsOwned() && table_.FindByFlow(flow) == nullptr);
   for (int count = 0; count < kMaxPortDrawCount; ++count) {
     const PortAllocator::Choice choice = table_.ports().ChoosePort(
@@ -65,13 +65,8 @@ SessionLogger::CreateResult SessionLogger::Create(Time now, const packet::FlowKe
     if (choice.refusal != PortRefusal::kNone) return {.refusal = choice.refusal};
     const Endpoint public_endpoint = table_.GetPortSpace().ToEndpoint(choice.port);
     if (is_withheld(public_endpoint)) continue;
-    const CreateRecord record{
-        {public_endpoint, flow, vm, referrer}, syn_sequence, connection_number};
+    const CreateRecord record{{public_endpoint, flow, vm, referrer}, connection_number};
     Session& session = table_.AddSession(now, record, SessionStatus::kPending);
-    // On the previous connection's port, stale copies of its handshake can establish the session.
-    if (choice.is_own_port && flow.protocol == packet::Protocol::kTcp) {
-      session.tcp_tracker.MarkUnverifiedClose();
-    }
     table_.MirrorSession(session);
     if (table_.vm_index().CountSessions(vm) == 1) delegate_.HandleFirstSession(vm);
     uncommitted_creates_.push_back({LogRecord(record), table_.GetId(session)});
@@ -124,8 +119,7 @@ void SessionLogger::ReviveSession(Time now, Session& session,
   table_.SetEnded(session, false);
   session.last_packet_tick = std::max(tick, table_.lifetimes().GetLastPacketTick(session));
   session.is_expiring = false;
-  session.flow_state = 0;
-  if (session.protocol == packet::Protocol::kTcp) session.tcp_tracker = TcpTracker();
+  session.idle_state = IdleState::kCurrent;
   table_.timers().reachability().RecordContact(tick, session);
   table_.timers().UpdateTimer(session);
   RaiseConnectionNumber(now, session, connection_number);

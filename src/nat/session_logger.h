@@ -32,10 +32,9 @@ class SessionLogger {
   // Adds a pending session for `flow`, which must have none in any status, and logs its Create.
   // It takes no public endpoint for which `is_withheld` returns true.
   CreateResult Create(
-      Time now, const packet::FlowKey& flow, VmId vm, uint32_t syn_sequence = 0,
-      SliceId referrer = kNoReferrer,
-      absl::FunctionRef<bool(Endpoint)> is_withheld = [](Endpoint) { return false; },
-      tunnel::ConnectionNumber connection_number = {});
+      Time now, const packet::FlowKey& flow, VmId vm,
+      tunnel::ConnectionNumber connection_number = {}, SliceId referrer = kNoReferrer,
+      absl::FunctionRef<bool(Endpoint)> is_withheld = [](Endpoint) { return false; });
   // Whether Create() would refuse `flow`.
   PortRefusal CheckCreate(const packet::FlowKey& flow, VmId vm) const;
   // Logs the Delete of the live `session`. The commit removes it and quarantines its port.

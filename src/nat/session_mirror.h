@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <optional>
 
 #include "base/time.h"
@@ -8,24 +7,18 @@
 
 namespace shardnat::nat {
 
-// What the fast path has recorded about the packets that it has translated for one session.
-struct MirroredActivity {
-  Time last_packet_time;  // Never earlier than the true time.
-  TcpTracker::LastSegments last_segments;
-};
-
 // A table's sessions in the fast path, which translates packets without showing them to the table.
 class SessionMirror {
  public:
   virtual ~SessionMirror() = default;
 
-  // Called when `session` is new, and after each change of its status, flow state, expiry notice or
-  // probe. If `is_vm_silent`, the table must see every packet, because any one from the VM is a
-  // contact.
+  // Called when `session` is new, and after each change of it other than its last packet. If
+  // `is_vm_silent`, the table must see every packet, because any one from the VM is a contact.
   virtual void UpdateSession(SessionId id, const Session& session, bool is_vm_silent) = 0;
   virtual void RemoveSession(SessionId id) = 0;
-  // Returns nullopt if the fast path has translated no packet of the session.
-  virtual std::optional<MirroredActivity> ReadActivity(Time now, SessionId id) const = 0;
+  // Never earlier than the true time. Returns nullopt if the fast path has translated no packet of
+  // the session.
+  virtual std::optional<Time> ReadLastPacketTime(Time now, SessionId id) const = 0;
 
   // Start to load the memory that the calls above need, for an existing and for a new session.
   virtual void PrefetchSession(SessionId /*id*/) const {}

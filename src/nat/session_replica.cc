@@ -18,7 +18,6 @@ void SessionReplica::StartOwning(Time now, Inheritance inheritance, Duration lea
   applier_.CommitAppliedRecords(UINT64_MAX);  // The previous owner has those sessions too.
   table_.SetOwned(true);
   table_.lifetimes().StartOwning(now, inheritance, lease);
-  table_.timers().probes().StartOwning(table_.clock().ToTick(now));
   expiry_.StartOwning();
   logger_.StartOwning(now);
 }

@@ -18,8 +18,7 @@ class SessionReplica {
 
   // Logs each unconfirmed session, and is otherwise O(1). Unless `inheritance` is complete, a
   // session that is not overdue lives as if it had a packet at the end of the previous owner's
-  // `lease`, or now if it is closed. With kLagging that includes overdue sessions, and opening TCP
-  // sessions become established.
+  // `lease`. With kLagging that includes overdue sessions.
   void StartOwning(Time now, Inheritance inheritance = Inheritance::kComplete, Duration lease = 0s);
   void StopOwning();
 

@@ -11,7 +11,6 @@ namespace {
 using packet::FlowKey;
 using packet::Protocol;
 using packet::tcp::kAck;
-using packet::tcp::kRst;
 using packet::tcp::kSyn;
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
@@ -43,16 +42,11 @@ class SessionReplicaTest : public ::testing::Test {
     flow.protocol = protocol;
     owner_->logger().Create(now_, flow, VmId{1});
     ReplicateLog();
-    TrackPacket(flow, Direction::kOutbound, kSyn);
+    TrackPacket(flow, Direction::kOutbound);
     return flow;
   }
-  void TrackPacket(const FlowKey& flow, Direction direction, uint8_t tcp_flags = kAck,
-                   uint32_t sequence = 0) {
-    const auto bytes = packet::BuildPacket({.protocol = flow.protocol,
-                                            .tcp_flags = tcp_flags,
-                                            .sequence = sequence,
-                                            .ack = 1,
-                                            .payload = flow.remote.port == 53 ? "id" : ""});
+  void TrackPacket(const FlowKey& flow, Direction direction) {
+    const auto bytes = packet::BuildPacket({.protocol = flow.protocol});
     owner_->tracker().TrackPacket(now_, *FindSession(flow), packet::ParsePacket(bytes), direction);
   }
   Session* FindSession(const FlowKey& flow) { return owner_->table().FindByFlow(flow); }
@@ -88,7 +82,7 @@ TEST_F(SessionReplicaTest, CreateAndDeleteTakeEffectAtCommit) {
   owner_->logger().HandleCommit(now_, 0);
   EXPECT_EQ(GetStateName(session), "pending");
   ReplicateLog();
-  EXPECT_EQ(GetStateName(session), "opening");
+  EXPECT_EQ(GetStateName(session), "active");
   EXPECT_EQ(owner_->confirmed_count, 1);
   EXPECT_EQ(buddy_->table().FindByPublicEndpoint(session.GetPublicEndpoint())->vm, VmId{5});
 
@@ -116,20 +110,16 @@ TEST_F(SessionReplicaTest, ReplyMustMatchProtocolAndRemoteEndpoint) {
   EXPECT_EQ(find_session({Protocol::kTcp, flow.remote, {{1}, endpoint.port}}), nullptr);
 }
 
-TEST_F(SessionReplicaTest, EachStateHasItsTimeout) {
-  ExpectExpiryAfter(OpenFlow(), 60s);
-  ExpectExpiryAfter(OpenFlow(Protocol::kUdp, 53), 300s);
-  const auto open_answered_flow = [&](Protocol protocol, uint16_t port, uint8_t tcp_flags) {
-    const FlowKey flow = OpenFlow(protocol, port);
+TEST_F(SessionReplicaTest, EachProtocolHasItsTimeout) {
+  for (const auto& [protocol, port, timeout] :
+       {std::tuple(Protocol::kTcp, 443, 8400s), std::tuple(Protocol::kUdp, 443, 300s),
+        std::tuple(Protocol::kUdp, 53, 300s), std::tuple(Protocol::kIcmp, 0, 60s)}) {
+    ExpectExpiryAfter(OpenFlow(protocol, port), timeout);
+    const FlowKey answered_flow = OpenFlow(protocol, port);
     AdvanceTime(30s);
-    TrackPacket(flow, Direction::kInbound, tcp_flags);
-    return flow;
-  };
-  ExpectExpiryAfter(open_answered_flow(Protocol::kTcp, 443, kSyn | kAck), 8400s);
-  ExpectExpiryAfter(open_answered_flow(Protocol::kTcp, 443, kRst | kAck), 10s);
-  ExpectExpiryAfter(open_answered_flow(Protocol::kUdp, 443, 0), 300s);
-  ExpectExpiryAfter(open_answered_flow(Protocol::kUdp, 53, 0), 10s);
-  ExpectExpiryAfter(open_answered_flow(Protocol::kIcmp, 0, 0), 60s);
+    TrackPacket(answered_flow, Direction::kInbound);
+    ExpectExpiryAfter(answered_flow, timeout);
+  }
 }
 
 TEST_F(SessionReplicaTest, ExpiryWaitsForAReportThatFollowsTheCommitOfItsAnnouncement) {
@@ -156,7 +146,7 @@ TEST_F(SessionReplicaTest, PacketOrHostOutageCancelsAnAnnouncedExpiry) {
 }
 
 TEST_F(SessionReplicaTest, IcmpErrorDoesNotRefreshTimer) {
-  const FlowKey flow = OpenFlow();
+  const FlowKey flow = OpenFlow(Protocol::kIcmp, 0);
   AdvanceTime(30s);
   owner_->tracker().TrackPacket(now_, *FindSession(flow), {.kind = packet::PacketKind::kIcmpError},
                                 Direction::kInbound);
@@ -173,15 +163,11 @@ TEST_F(SessionReplicaTest, TenantTimeoutAppliesToExistingSessions) {
   ExpectExpiryAfter(lengthened, 1000s - kExpirySlack);
 }
 
-TEST_F(SessionReplicaTest, TakeoverRestartsTimersAfterLeaseExceptForClosedSessions) {
+TEST_F(SessionReplicaTest, TakeoverRestartsTimersAfterTheLease) {
   const FlowKey idle = OpenFlow(Protocol::kUdp);
   AdvanceTime(290s);
-  const FlowKey closed = OpenFlow();
-  TrackPacket(closed, Direction::kInbound, kRst | kAck);
-  ReplicateLog();
   CrashOwner(Inheritance::kRecent, kLease);
-  ExpectExpiryAfter(closed, 10s);
-  ExpectExpiryAfter(idle, 300s - kExpirySlack);
+  ExpectExpiryAfter(idle, kLease + 300s);
 }
 
 TEST_F(SessionReplicaTest, HandoffKeepsTheIdleTime) {
@@ -206,18 +192,10 @@ TEST_F(SessionReplicaTest, HandoffKeepsTheExtensionByAnEarlierTakeover) {
 TEST_F(SessionReplicaTest, HandoffKeepsTheDeadlineOfASessionThatALostBuddyMadeOverdue) {
   const FlowKey flow = OpenFlow(Protocol::kUdp);
   AdvanceTime(200s);
-  owner_->expiry().RecordUnseenPackets(now_);
+  owner_->table().lifetimes().RecordUnseenPackets(now_);
   AdvanceTime(200s);
   HandOff();
   ExpectExpiryAfter(flow, kLease + 100s);
-}
-
-// A CPU can write those of a removed session to the fast path's entry after that is reused.
-TEST_F(SessionReplicaTest, SequenceNumbersFromBeforeTheHandshakeAreIgnored) {
-  const FlowKey flow = OpenFlow();
-  owner_->tracker().TrackActivity(now_, *FindSession(flow), {now_, {.vm = {{900'000'000, 5}}}});
-  TrackPacket(flow, Direction::kInbound, kSyn | kAck);
-  EXPECT_EQ(GetStateName(*FindSession(flow)), "established");
 }
 
 TEST_F(SessionReplicaTest, OnlyRenewalOrLaggingTakeoverExtendsAnOverdueSession) {
@@ -260,28 +238,6 @@ TEST_F(SessionReplicaTest, OneCheckpointCoversThePacketsOfAnInterval) {
             1s);
 }
 
-TEST_F(SessionReplicaTest, OnlyChangesOfAConnectionsTimeoutAreLoggedAtOnce) {
-  const FlowKey flow = OpenFlow();
-  const uint64_t log_index = owner_->last_log_index;
-  TrackPacket(flow, Direction::kInbound, kSyn | kAck);
-  EXPECT_EQ(owner_->last_log_index, log_index + 1);
-  TrackPacket(flow, Direction::kInbound, packet::tcp::kFin | kAck, /*sequence=*/1);
-  EXPECT_EQ(GetStateName(*FindSession(flow)), "half_closed");
-  EXPECT_EQ(owner_->last_log_index, log_index + 1);
-  TrackPacket(flow, Direction::kInbound, kRst, /*sequence=*/2);
-  EXPECT_EQ(owner_->last_log_index, log_index + 2);
-}
-
-TEST_F(SessionReplicaTest, OpeningSessionBecomesEstablishedOnlyIfHandshakeMayBeUnlogged) {
-  const FlowKey unanswered = OpenFlow();
-  CrashOwner();
-  ExpectExpiryAfter(unanswered, 60s);
-  const FlowKey uncertain = OpenFlow();
-  CrashOwner(Inheritance::kLagging);
-  CrashOwner();
-  ExpectExpiryAfter(uncertain, 8400s);
-}
-
 TEST_F(SessionReplicaTest, UncommittedChangesBecomeUnconfirmedUntilCommitOrProof) {
   Session& deleted = *FindSession(OpenFlow());
   owner_->logger().Delete(deleted);
@@ -296,7 +252,7 @@ TEST_F(SessionReplicaTest, UncommittedChangesBecomeUnconfirmedUntilCommitOrProof
   EXPECT_FALSE(confirm_by_packet(kSyn));
   EXPECT_TRUE(confirm_by_packet(kAck));
   EXPECT_EQ(created.status, SessionStatus::kLive);
-  owner_->RunTimers(now_ += 1h);
+  owner_->RunTimers(now_ += 3h);
   EXPECT_EQ(deleted.status, SessionStatus::kUnconfirmed);
   ReplicateLog();
   EXPECT_EQ(deleted.status, SessionStatus::kLive);
@@ -326,7 +282,7 @@ TEST_F(SessionReplicaTest, ReplicaRefusesInvalidRecords) {
   };
   EXPECT_THAT(get_error(CreateRecord{{endpoint, MakeExampleFlow(9)}}), HasSubstr("conflicts"));
   EXPECT_THAT(get_error(CreateRecord{}), HasSubstr("not a public endpoint"));
-  EXPECT_THAT(get_error(CreateRecord{}, 1), HasSubstr("has 49 bytes, expected 50"));
+  EXPECT_THAT(get_error(CreateRecord{}, 1), HasSubstr("has 45 bytes, expected 46"));
   EXPECT_THAT(get_error(CreateRecord{{endpoint, flow, VmId{1}}}), HasSubstr("repeats"));
   EXPECT_THAT(get_error(DeleteRecord{endpoint}), HasSubstr("does not match"));
   EXPECT_THAT(get_error(SnapshotStartRecord{1, 2}), HasSubstr("port range 1-2"));
@@ -350,14 +306,14 @@ struct EventRecorder : FlowEventSink {
 
 TEST_F(SessionReplicaTest, BuddyReportsSnapshotLogAndHourlyEvents) {
   using Kind = FlowEvent::Kind;
-  TrackPacket(OpenFlow(), Direction::kOutbound, kAck);
+  TrackPacket(OpenFlow(), Direction::kOutbound);
   AdvanceTime(100s);
   EventRecorder recorder;
   buddy_ = std::make_unique<TestReplica>(kSettings, 32, now_, &recorder);
   owner_->SendSnapshot(now_, *buddy_);
   const Time start = now_;
   for (int count = 0; count < 2; ++count) buddy_->table().ReportSynchronized(now_, now_);
-  OpenFlow();
+  OpenFlow(Protocol::kUdp);
   AdvanceTime(kActiveReportInterval);
   buddy_->table().ReportSynchronized(now_, now_);
   EXPECT_THAT(recorder.kinds,

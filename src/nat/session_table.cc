@@ -1,7 +1,6 @@
 #include "nat/session_table.h"
 
 #include <algorithm>
-#include <memory>
 #include <utility>
 
 namespace shardnat::nat {
@@ -16,7 +15,7 @@ SessionTable::SessionTable(const Settings& settings, Ipv4Prefix prefix, Random& 
       clock_(now),
       ports_(GetArena(), settings, GetPortSpace(), random),
       lifetimes_(*this, GetArena(), settings, clock_),
-      timers_(*this, lifetimes_, GetArena(), settings),
+      timers_(*this, lifetimes_, GetArena()),
       vm_index_(*this, GetArena()),
       flow_reporter_(*this, lifetimes_, flow_events, now) {}
 
@@ -28,15 +27,13 @@ Session& SessionTable::AddSession(Time now, const CreateRecord& record, SessionS
                                            .inside_address = flow.inside.address,
                                            .remote_address = flow.remote.address,
                                            .public_address = public_endpoint.address,
-                                           .referrer = referrer,
-                                           .tcp_tracker = TcpTracker(record.syn_sequence),
-                                           .protocol = flow.protocol,
-                                           .status = status,
                                            .inside_port = flow.inside.port,
                                            .remote_port = flow.remote.port,
                                            .public_port = public_endpoint.port,
+                                           .referrer = referrer,
+                                           .protocol = flow.protocol,
+                                           .status = status,
                                            .connection_number = record.connection_number});
-  if (flow.protocol != packet::Protocol::kTcp) std::construct_at(&session.dns_tracker);
   vm_index_.InsertSession(session);
   lifetimes_.RecordCreation(now, session);
   timers_.reachability().RecordContact(clock_.ToTick(now), session);

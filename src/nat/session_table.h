@@ -53,7 +53,7 @@ class SessionTable : public SessionStore {
 
   // No session may have the flow or the public endpoint of `record`. Call MirrorSession() next.
   Session& AddSession(Time now, const CreateRecord& record, SessionStatus status);
-  // Call it after each change of the session's status, flow state, expiry notice or probe.
+  // Call it after each change of the session, other than that of its last packet.
   void MirrorSession(const Session& session) {
     mirror_.UpdateSession(GetId(session), session, timers_.reachability().HasMissedQuery(session));
   }

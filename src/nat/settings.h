@@ -14,12 +14,13 @@ inline constexpr Duration kMaxTimeout = 24h * 30;
 // The largest prefix that one table can serve.
 inline constexpr uint8_t kMinSlicePrefixLength = 20;
 
+// Shards apply `tcp_established`, `udp` and `icmp`, and hosts the others. See tunnel::FlowTimeouts.
 struct IdleTimeouts {
-  // Also half-closed. Linux's default keepalive is due after 7,200 s, and up to 874 s late.
+  // Linux's default keepalive is due after 7,200 s, and up to 874 s late.
   Duration tcp_established = 8400s;
   Duration tcp_opening = 60s;
   Duration tcp_closed = 10s;
-  Duration tcp_half_closed = 0s;  // 0 is off. Only a tenant can set it.
+  Duration tcp_half_closed = 0s;  // 0 is off. Only a tenant's record sets it.
   Duration udp = 300s;
   Duration answered_dns = 10s;  // `udp` applies instead if it is shorter.
   Duration icmp = 60s;
@@ -42,10 +43,6 @@ struct Settings {
   Duration port_quarantine_same_remote = 65s;
   // Outages, however long or frequent, delay the expiry of a session by at most this. May be 0.
   Duration outage_extension = 60s;
-  // The idle times before the two keepalives of ProbeSchedule. The second finds a close that
-  // has bypassed the owner since the first, such as through a deposed owner.
-  Duration first_probe_delay = 5s;
-  Duration second_probe_delay = 130s;
 
   // The ports of each public address, inclusive. They must be equal on all shards.
   uint16_t first_port = 1024;

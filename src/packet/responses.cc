@@ -11,15 +11,6 @@ namespace {
 
 constexpr size_t kQuoteSize = ipv4::kMinHeaderSize + icmp::kMinQuotedTransportSize;
 constexpr size_t kBodyOffset = icmp::kHeaderSize + kQuoteSize;
-// The body of a reachability message is a duration in milliseconds. A ConnectionProbe may follow.
-constexpr size_t kProbeIdOffset = 4;
-constexpr size_t kProbeStateOffset = kProbeIdOffset + 4;
-constexpr size_t kProbeSequenceOffset = kProbeStateOffset + 4;
-constexpr size_t kProbeAckOffset = kProbeSequenceOffset + 4;
-constexpr size_t kProbeEndOffset = kProbeAckOffset + 4;
-
-constexpr size_t kUrgentPointerOffset = 18;
-constexpr uint16_t kKeepaliveMarker = 0x4b41;
 
 // Adds the IP header and both checksums to the `transport_size` bytes that follow it in `buffer`.
 MutableBytes FinishResponse(Protocol protocol, Ipv4Address source, Ipv4Address destination,
@@ -58,12 +49,6 @@ MutableBytes BuildTcpReset(const PacketView& cause, ResponseBuffer& buffer) {
                          /*sequence=*/0, cause.GetTcpSequenceEnd(), /*window=*/0, buffer);
 }
 
-bool IsTcpKeepalive(const PacketView& packet) {
-  return packet.tcp_flags == tcp::kAck &&
-         packet.GetTransportBytes().size() == tcp::kMinHeaderSize &&
-         Load16(&packet.GetTransportBytes()[kUrgentPointerOffset]) == kKeepaliveMarker;
-}
-
 MutableBytes BuildFlowMessage(IcmpError message, const FlowKey& flow, ResponseBuffer& buffer,
                               Bytes body, SliceId slice) {
   SHARDNAT_CHECK(ipv4::kMinHeaderSize + kBodyOffset + body.size() <= buffer.size());
@@ -96,29 +81,10 @@ Bytes GetFlowMessageBody(const PacketView& message) {
 }
 
 MutableBytes BuildReachabilityMessage(IcmpError message, const FlowKey& flow, SliceId slice,
-                                      ResponseBuffer& buffer, Duration duration,
-                                      const std::optional<ConnectionProbe>& probe) {
-  std::array<uint8_t, kProbeEndOffset> body{};
+                                      ResponseBuffer& buffer, Duration duration) {
+  std::array<uint8_t, sizeof(uint32_t)> body{};
   Store32(body.data(), std::min<int64_t>(duration / 1ms, UINT32_MAX));
-  if (probe) {
-    Store32(&body[kProbeIdOffset], probe->id);
-    Store32(&body[kProbeStateOffset], ToNumber(probe->report.state));
-    Store32(&body[kProbeSequenceOffset], probe->report.sequence_end);
-    Store32(&body[kProbeAckOffset], probe->report.ack);
-  }
-  return BuildFlowMessage(message, flow, buffer,
-                          Bytes(body).first(probe ? kProbeEndOffset : kProbeIdOffset), slice);
-}
-
-std::optional<ConnectionProbe> ReadConnectionProbe(const PacketView& message) {
-  const Bytes bytes = GetFlowMessageBody(message);
-  if (bytes.size() < kProbeEndOffset) return std::nullopt;
-  const uint32_t state = Load32(&bytes[kProbeStateOffset]);
-  if (state > ToNumber(ConnectionState::kClosed)) return std::nullopt;
-  return ConnectionProbe{.id = Load32(&bytes[kProbeIdOffset]),
-                         .report = {.state = static_cast<ConnectionState>(state),
-                                    .sequence_end = Load32(&bytes[kProbeSequenceOffset]),
-                                    .ack = Load32(&bytes[kProbeAckOffset])}};
+  return BuildFlowMessage(message, flow, buffer, body, slice);
 }
 
 Duration GetReachabilityDuration(const PacketView& message) {

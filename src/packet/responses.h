@@ -4,10 +4,8 @@
 
 #include <array>
 #include <cstdint>
-#include <optional>
 
 #include "base/time.h"
-#include "packet/connection_report.h"
 #include "packet/packet_view.h"
 
 namespace shardnat::packet {
@@ -35,27 +33,18 @@ MutableBytes BuildTcpSegment(Endpoint source, Endpoint destination, uint8_t flag
 // 3.10.7.1). Returns an empty span if `cause` is not TCP or is itself a RST.
 MutableBytes BuildTcpReset(const PacketView& cause, ResponseBuffer& buffer);
 
-// Whether `packet` is the probe of a shard of release 0.5.0: an ACK with a marker in its unused
-// urgent pointer. No VM must get it during an upgrade.
-bool IsTcpKeepalive(const PacketView& packet);
-
 // Builds in `buffer` an ICMP error that names `flow` and carries `body`. It is addressed to the VM
 // if it is a kReachabilityQuery, and otherwise comes from the VM.
 MutableBytes BuildFlowMessage(IcmpError message, const FlowKey& flow, ResponseBuffer& buffer,
                               Bytes body, SliceId slice = {});
 Bytes GetFlowMessageBody(const PacketView& message);
 
-// The `duration` of a query that only reports that its session has expired. No other is so short.
-inline constexpr Duration kExpiredSessionDuration = 1ms;
-
 // Builds in `buffer` a kReachabilityQuery for the VM of `flow`, or its host's kReachabilityAnswer.
 // As ICMP errors they name the flow, bypass the fast path and refresh
 // nothing. The `duration` of a query is the idle time of a session that is about to expire, and
 // that of its answer is the delay that the host's outages call for. Otherwise it is 0.
 MutableBytes BuildReachabilityMessage(IcmpError message, const FlowKey& flow, SliceId slice,
-                                      ResponseBuffer& buffer, Duration duration = 0s,
-                                      const std::optional<ConnectionProbe>& probe = std::nullopt);
-std::optional<ConnectionProbe> ReadConnectionProbe(const PacketView& message);
+                                      ResponseBuffer& buffer, Duration duration = 0s);
 Duration GetReachabilityDuration(const PacketView& message);
 // The slice that has sent the query.
 inline SliceId GetQueryingSlice(const PacketView& message) {

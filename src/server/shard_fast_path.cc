@@ -98,7 +98,7 @@ InputState ShardFastPath::ReadQueue(Time& now, int worker_index, shard::ShardWor
         case bpf::RecordType::kPlainPacket:
           return path.HandlePlainPacket(arrival_time, body);
         case bpf::RecordType::kEvent:
-          return path.HandleEvent(LoadUnaligned<fastpath::SegmentEvent>(body.data()));
+          return;  // Only a router's program queues events.
         case bpf::RecordType::kUnroutedPacket:
           return SendUnroutedPacket(now, arrival_time, body, path);
       }

@@ -77,8 +77,6 @@ void DataPath::ReceiveDatagram(Time now, const Datagram& datagram) {
   const fastpath::Verdict verdict =
       native_path_.ProcessDatagram(now, datagram.bytes, /*is_output_buffered=*/true);
   last_arrival_time_ = now;
-  // A router sends a slice's datagrams to its worker, and only that worker may read the entries.
-  if (verdict.has_event && verdict.worker_index == worker_index_) HandleEvent(verdict.event);
   const Bytes bytes = datagram.bytes;
   if (verdict.outcome == Counter::kOutboundTranslated) {
     uplink_.WritePacket(bytes.subspan(sizeof(tunnel::AttachedHeader), verdict.packet_size));
@@ -132,12 +130,6 @@ void DataPath::HandlePlainPacket(Time arrival_time, Bytes packet) {
   }
 }
 
-void DataPath::HandleEvent(const fastpath::SegmentEvent& event) {
-  if (const fastpath::Binding* binding = sessions_.FindBinding(event)) {
-    handler_.HandleSegmentEvent(*binding, event);
-  }
-}
-
 void DataPath::RunMaintenance(Time now) {
   if (filter_.TakeChange()) {
     sessions_.SetDestinationFilter(
@@ -152,9 +144,6 @@ void DataPath::RunMaintenance(Time now) {
 
 Time DataPath::Poll(Time now, InputState input_state, Time oldest_held_arrival) {
   now_ = now;
-  const uint64_t lost_count =
-      tunnel::LoadShared(tables_.shard().workers[worker_index_].lost_event_count);
-  if (std::exchange(lost_event_count_, lost_count) != lost_count) handler_.HandleLostEvents();
   RunMaintenance(now);
   credits_.Poll(now);
   fastpath::RaiseMapVersion(tables_, placement::GetVersion(maps_.map()));

@@ -27,10 +27,6 @@ class DataPath {
    public:
     virtual ~Handler() = default;
     virtual void HandleInput(const SliceInput& input) = 0;
-    // `binding` is that of the event's session.
-    virtual void HandleSegmentEvent(const fastpath::Binding& binding,
-                                    const fastpath::SegmentEvent& event) = 0;
-    virtual void HandleLostEvents() = 0;
     // See VmDirectory::ChangeHandler.
     virtual void HandleVmChange(VmId /*vm*/) {}
   };
@@ -54,7 +50,6 @@ class DataPath {
   // Only for the reader of ReadFirstPackets(). The fast path has authenticated `datagram`.
   void HandleFirstPacket(Time now, Time arrival_time, Bytes datagram);
   void HandlePlainPacket(Time arrival_time, Bytes packet);
-  void HandleEvent(const fastpath::SegmentEvent& event);
 
   // See CreditIssuer::ReadBatch().
   bool ReadFirstPackets(Time now, InputState input_state, CreditIssuer::Reader read);
@@ -102,7 +97,6 @@ class DataPath {
   CreditIssuer credits_;
   absl::Status uplink_status_;
   Time now_{};  // Of the last Poll() or cluster state.
-  uint64_t lost_event_count_ = 0;
   Time next_vm_sweep_time_ = Time::min();
   Time start_time_ = kNever;
   Time last_arrival_time_ = Time::min();

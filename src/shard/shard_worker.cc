@@ -91,15 +91,6 @@ void ShardWorker::RedirectInput(const SliceInput& input) {
   context_.data_path.output().SendToSlice(context_.now, redirected);
 }
 
-void ShardWorker::HandleSegmentEvent(const fastpath::Binding& binding,
-                                     const fastpath::SegmentEvent& event) {
-  slices_by_id_[ToNumber(binding.slice)]->fast_slice().HandleEvent(context_.now, binding, event);
-}
-
-void ShardWorker::HandleLostEvents() {
-  for (const auto& [id, slice] : slices_) slice->fast_slice().HandleLostEvents(context_.now);
-}
-
 void ShardWorker::HandleVmChange(VmId vm) {
   for (const auto& [id, slice] : slices_) slice->slice().HandleVmChange(vm);
 }

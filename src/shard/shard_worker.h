@@ -59,9 +59,6 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler, private Da
   void OnFrame(Time now, wire::Link& link, const wire::Frame& frame) override;
   void OnLinkChange(Time now, wire::Link& link) override;
   void HandleInput(const SliceInput& input) override;
-  void HandleSegmentEvent(const fastpath::Binding& binding,
-                          const fastpath::SegmentEvent& event) override;
-  void HandleLostEvents() override;
   void HandleVmChange(VmId vm) override;
 
   void PassStoreResultToReplica(store::RequestId id, const store::TransactionResult& result);

@@ -14,14 +14,14 @@ constexpr Duration kCycleInterval = nat::kTickDuration;  // Also the timeout of 
 constexpr Duration kLastReportInterval = 5ms;
 // A CPU of the buddy reads the clock shortly before it records a packet.
 constexpr Duration kCycleOverlap = 20ms;
-constexpr size_t kMaxActivityEntryCount = 42;
+constexpr size_t kMaxActivityEntryCount = 96;
 constexpr nat::SessionId kMaxScanCount = 4096;
 
 // Its times are on the buddy's clock.
 struct ReportHeader {
   ActivityRequest request;
   int64_t time_ns = 0;
-  int64_t unseen_packets_time_ns = 0;  // See nat::SessionExpiry::RecordUnseenPackets(). May be 0.
+  int64_t unseen_packets_time_ns = 0;  // Of nat::SessionLifetimes. May be 0.
   nat::SessionId next_cursor = 0;      // 0 after the last page.
   fastpath::TableGeneration generation = 0;
   uint16_t is_retired = 0;
@@ -30,9 +30,8 @@ struct ReportHeader {
 struct ReportEntry {
   Ipv4Address public_address;
   uint16_t public_port = 0;
-  uint16_t has_missed_event = 0;
+  uint16_t reserved = 0;
   uint32_t age_ms = 0;
-  std::array<fastpath::SequenceNumbers, 2> numbers;
 };
 
 }  // namespace
@@ -41,21 +40,18 @@ std::vector<uint8_t> AnswerActivityRequest(Time now, const ActivityRequest& requ
                                            const ActivitySource& source) {
   const auto& [sessions, fast_table, last_packet_time, is_retired] = source;
   const Time since{Duration(request.since_ns)};
-  const bool is_idle = std::max(last_packet_time, fast_table.GetLastMissedEventTime()) < since;
+  const bool is_idle = last_packet_time < since;
   std::vector<ReportEntry> entries;
   nat::SessionId id = is_idle ? sessions.GetIdLimit() : request.cursor;
   const nat::SessionId limit =
       std::min<uint64_t>(sessions.GetIdLimit(), uint64_t{id} + kMaxScanCount);
   for (; id < limit && entries.size() < kMaxActivityEntryCount; ++id) {
-    const std::optional<nat::MirroredActivity> activity = fast_table.ReadActivity(now, id);
-    const bool has_missed_event = fast_table.HasMissedEventSince(since, id);
-    if (!activity || (activity->last_packet_time < since && !has_missed_event)) continue;
+    const std::optional<Time> time = fast_table.ReadLastPacketTime(now, id);
+    if (!time || *time < since) continue;
     const nat::Session& session = *sessions.GetSession(id);
-    // An event that is still in the worker's queue is discarded if the table is replaced first.
-    const bool has_event = has_missed_event || fast_table.HasUnsettledEvents(id);
-    entries.push_back({session.public_address, session.public_port, has_event,
-                       static_cast<uint32_t>((now - activity->last_packet_time) / 1ms),
-                       fast_table.GetSequenceNumbers(id)});
+    entries.push_back({.public_address = session.public_address,
+                       .public_port = session.public_port,
+                       .age_ms = static_cast<uint32_t>((now - *time) / 1ms)});
   }
   const Time unseen_time = sessions.lifetimes().GetUnseenPacketsTime().value_or(Time());
   const ReportHeader header{request,
@@ -93,7 +89,7 @@ bool ActivityPuller::HandleReport(Time now, store::ReplicaId sender, Bytes repor
     return true;
   }
   if (request_.generation != 0 && request_.generation != header->generation) {
-    sessions_.expiry().RecordUnseenPackets(now);
+    sessions_.table().lifetimes().RecordUnseenPackets(now);
     ForgetSource();
     return true;
   }
@@ -101,7 +97,7 @@ bool ActivityPuller::HandleReport(Time now, store::ReplicaId sender, Bytes repor
   has_active_table_reported_ |= header->is_retired == 0;
   const int64_t unseen_ns = header->unseen_packets_time_ns;
   if (std::exchange(unseen_packets_time_ns_, unseen_ns) != unseen_ns) {
-    sessions_.expiry().RecordUnseenPackets(now - Duration(header->time_ns - unseen_ns));
+    sessions_.table().lifetimes().RecordUnseenPackets(now - Duration(header->time_ns - unseen_ns));
   }
   ApplyEntries(now, report.subspan(sizeof(*header)));
 
@@ -119,10 +115,8 @@ void ActivityPuller::ApplyEntries(Time now, Bytes entries) {
   for (const ReportEntry& entry : wire::DecodeRecords<ReportEntry>(entries)) {
     nat::Session* session =
         sessions_.table().FindByPublicEndpoint({entry.public_address, entry.public_port});
-    if (session == nullptr || session->status != nat::SessionStatus::kLive) continue;
-    sessions_.tracker().TrackActivity(now, *session,
-                                      {now - entry.age_ms * 1ms, ToLastSegments(entry.numbers)});
-    if (entry.has_missed_event != 0) sessions_.tracker().TrackMissedEvent(now, *session);
+    if (session == nullptr || !session->CanTranslate()) continue;
+    sessions_.tracker().TrackActivity(now, *session, now - entry.age_ms * 1ms);
   }
 }
 
@@ -143,7 +137,7 @@ void ActivityPuller::FinishCycle(Time now) {
     request_time_ = now + kLastReportInterval;
     return;
   }
-  sessions_.expiry().RecordBuddyReport(cycle_time, cycle.commit_index);
+  sessions_.expiry().RecordBuddyReport(cycle.commit_index);
   // A buddy that translates many sessions spends a quarter of its time on reports at most.
   request_time_ = cycle_time +
                   std::clamp<Duration>(4 * (now - cycle_time), kCycleInterval, 10 * kCycleInterval);
@@ -151,7 +145,7 @@ void ActivityPuller::FinishCycle(Time now) {
 
 void ActivityPuller::AbandonLastReport() {
   if (!AwaitsLastReport()) return;
-  sessions_.expiry().RecordUnseenPackets(replacement_time_);
+  sessions_.table().lifetimes().RecordUnseenPackets(replacement_time_);
   ForgetSource();
 }
 

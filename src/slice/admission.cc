@@ -99,7 +99,7 @@ void Admission::CreateSession(Time now, const TransitPacket& packet) {
   }
   if (nat::Session* ended_session = sessions_.FindByFlow(packet.GetFlow())) {
     logger_.ReviveSession(now, *ended_session, packet.header.marks.connection_number);
-    queues_.PushPacket(now, {WaitCause::kReuseBarrier}, packet, log_.AppendBarrier());
+    queues_.PushPacket(now, {WaitCause::kNumberCommit}, packet, log_.AppendBarrier());
     return quotas_.RecordNewSession(now, ended_session->tenant);
   }
   const nat::Session* session = BindPort(now, packet);
@@ -119,11 +119,9 @@ void Admission::CreateSession(Time now, const TransitPacket& packet) {
 const nat::Session* Admission::BindPort(Time now, const TransitPacket& packet) {
   if (closure_.IsClosed()) return nullptr;
   return logger_
-      .Create(
-          now, packet.GetFlow(), packet.header.vm,
-          packet.view.IsInitialSyn() ? packet.view.GetTcpSequence() : 0, GetReferrer(packet),
-          [&](Endpoint endpoint) { return closure_.IsWithheld(now, endpoint); },
-          packet.header.marks.connection_number)
+      .Create(now, packet.GetFlow(), packet.header.vm, packet.header.marks.connection_number,
+              GetReferrer(packet),
+              [&](Endpoint endpoint) { return closure_.IsWithheld(now, endpoint); })
       .session;
 }
 

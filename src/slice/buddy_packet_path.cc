@@ -6,12 +6,6 @@
 namespace shardnat::slice {
 namespace {
 
-// As for the fast path, only an owner handles a handshake and what follows a close.
-bool IsOfOpenConnection(const packet::PacketView& segment, const nat::Session& session) {
-  return !segment.HasTcpFlag(packet::tcp::kSyn) && (session.flow_state & nat::kAnswered) != 0 &&
-         !nat::IsClosed(session.flow_state);
-}
-
 // Whether `packet` can be translated without a change of its `session`.
 bool CanTranslate(ReplicatedTable& table, const TransitPacket& packet,
                   const nat::Session& session) {
@@ -19,7 +13,6 @@ bool CanTranslate(ReplicatedTable& table, const TransitPacket& packet,
   const PacketKind kind = packet.view.kind;
   // An outbound error can be a message of the host agent.
   if ((kind == PacketKind::kIcmpError && packet.IsOutbound()) ||
-      (kind == PacketKind::kTcp && !IsOfOpenConnection(packet.view, session)) ||
       (packet.CanOpenSession() &&
        !session.HasCommittedNumber(packet.header.marks.connection_number)) ||
       !session.CanTranslate() || session.is_expiring || session.NeedsRenewalFor(packet.view)) {
@@ -77,9 +70,8 @@ bool TryTranslateAsBuddy(Time now, SliceContext& context, ReplicatedTable& table
     return header.has_value();
   }
   if (!CanTranslate(table, packet, *session)) return false;
-  // The owner gets this with the buddy's activity, and so expires no session too early, and probes
-  // the connections that may have closed.
-  table.nat().expiry().RecordUnseenPackets(now);
+  // The owner gets this with the buddy's activity, and so expires no session too early.
+  table.sessions().lifetimes().RecordUnseenPackets(now);
   if (packet.IsOutbound()) {
     emitter.TranslateOutbound(packet, *session);
   } else {

@@ -72,7 +72,7 @@ TEST_F(CloseNoticesTest, BatchIsAckedInOneMessageAfterItsCommit) {
     notices.push_back(MakeNotice(/*counter=*/port, port));
   }
   SendNotices(owner_, notices);
-  owner_.RunFor(10ms);
+  owner_.slice.HandleCommit(owner_.now, owner_.log.commit_index);
   EXPECT_THAT(owner_.close_acks, IsEmpty());
   owner_.CommitLog(&buddy_);
   EXPECT_THAT(owner_.close_acks, ElementsAre(notices));

@@ -15,18 +15,19 @@ std::string_view GetName(Refusal refusal) {
 }
 
 std::string_view GetName(Drop drop) {
-  static constexpr std::array kNames = {"malformed_packet",
-                                        "unsupported_packet",
-                                        "forbidden_destination",
-                                        "ttl_expired",
-                                        "outbound_without_session",
-                                        "inbound_without_session",
-                                        "lookup_hop_limit",
-                                        "wait_timeout",
-                                        "wait_queue_full",
-                                        "malformed_slice_message",
-                                        "unusable_copy",
-                                        "replayed_syn"};
+  static constexpr std::array kNames = {
+      "malformed_packet",
+      "unsupported_packet",
+      "forbidden_destination",
+      "ttl_expired",
+      "outbound_without_session",
+      "inbound_without_session",
+      "lookup_hop_limit",
+      "wait_timeout",
+      "wait_queue_full",
+      "malformed_slice_message",
+      "unusable_copy",
+  };
   static_assert(kNames.size() == ToNumber(Drop::kCount));
   return kNames[ToNumber(drop)];
 }
@@ -43,9 +44,6 @@ std::string_view GetName(Activity activity) {
                                         "reset_sent",
                                         "icmp_error_sent",
                                         "response_suppressed",
-                                        "uncommitted_handshake_delivered",
-                                        "keepalive_sent",
-                                        "keepalive_reset",
                                         "reachability_query_sent",
                                         "reachability_query_answered",
                                         "flow_referred",

@@ -31,7 +31,6 @@ enum class Drop : uint8_t {
   kWaitQueueFull,
   kMalformedSliceMessage,
   kUnusableCopy,  // A replayed copy that would need a new session. See fastpath/copy_rules.h.
-  kReplayedSyn,   // A late duplicate of the SYN of a connection that is past its handshake.
   kCount,
 };
 
@@ -48,9 +47,6 @@ enum class Activity : uint8_t {
   kResetSent,
   kIcmpErrorSent,
   kResponseSuppressed,  // By `max_responses_per_second`.
-  kUncommittedHandshakeDelivered,
-  kKeepaliveSent,
-  kKeepaliveReset,  // A VM has answered with a RST, which is not translated.
   kReachabilityQuerySent,
   kReachabilityQueryAnswered,
   kFlowReferred,       // To another slice, for lack of a port.

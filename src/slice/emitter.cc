@@ -96,24 +96,14 @@ void Emitter::AnswerWithUnreachable(Time now, const TransitPacket& packet) {
   SendIcmpError(now, packet, packet::IcmpError::kHostUnreachable);
 }
 
-void Emitter::SendKeepalive(const nat::Session& session, uint32_t probe_id) {
-  packet::ResponseBuffer buffer;
-  SendToVm(session, packet::BuildReachabilityMessage(
-                        packet::IcmpError::kReachabilityQuery, session.GetFlow(), context_.id,
-                        buffer, /*duration=*/0s, packet::ConnectionProbe{.id = probe_id}));
-  context_.activity.Add(Activity::kKeepaliveSent);
-}
-
 void Emitter::SendReachabilityQuery(const nat::Session& session, Duration idle_duration) {
   packet::ResponseBuffer buffer;
-  SendToVm(session,
-           packet::BuildReachabilityMessage(packet::IcmpError::kReachabilityQuery,
-                                            session.GetFlow(), context_.id, buffer, idle_duration));
+  context_.output.SendDelivery(
+      session.vm, session.tenant,
+      packet::BuildReachabilityMessage(packet::IcmpError::kReachabilityQuery, session.GetFlow(),
+                                       context_.id, buffer, idle_duration),
+      {});
   context_.activity.Add(Activity::kReachabilityQuerySent);
-}
-
-void Emitter::SendToVm(const nat::Session& session, Bytes packet) {
-  context_.output.SendDelivery(session.vm, session.tenant, packet, {});
 }
 
 void Emitter::AnswerWithReset(Time now, const TransitPacket& packet) {

@@ -34,13 +34,11 @@ class Emitter final : public nat::VmProber {
   void ReturnPacket(const TransitPacket& packet);
 
   void AnswerWithUnreachable(Time now, const TransitPacket& packet);
-  void SendKeepalive(const nat::Session& session, uint32_t probe_id) override;
   void SendReachabilityQuery(const nat::Session& session, Duration idle_duration) override;
   void AnswerWithReset(Time now, const TransitPacket& packet);
   void AnswerExpiredTtl(Time now, const TransitPacket& packet);
 
  private:
-  void SendToVm(const nat::Session& session, Bytes packet);
   void SendIcmpError(Time now, const TransitPacket& cause, packet::IcmpError error);
   // Sends `response`, which may be empty, back to the sender of `cause`, unless that is a copy.
   void SendResponse(Time now, const TransitPacket& cause, Bytes response, Activity activity);

@@ -3,15 +3,12 @@
 #include "base/concatenate.h"
 #include "fastpath/ip_id.h"
 #include "slice/replicated_table.h"
-#include "slice/segment_event.h"
 #include "wire/records.h"
 
 namespace shardnat::slice {
 namespace {
 
 constexpr Duration kRecheckInterval = 1s;
-// Bounds the CPU time of scans during a flood. It is far below `timeouts.answered_dns`.
-constexpr Duration kMinLostEventScanInterval = 500ms;
 
 struct MessageHeader {
   SliceId slice{};
@@ -37,43 +34,6 @@ void FastSlice::SetLease(Time end_time, bool ip_id_parity) {
   slice_writer_.SetIpIdParity(ip_id_parity);
   table_->fast_table().PublishCompleteness(table_->closure().IsWithholdingPorts());
   slice_writer_.SetLeaseEnd(end_time);
-}
-
-void FastSlice::HandleEvent(Time now, const fastpath::Binding& binding,
-                            const fastpath::SegmentEvent& event) {
-  if (binding.generation != table_->fast_table().generation()) return;
-  nat::SessionTable& sessions = table_->sessions();
-  nat::Session* session = sessions.FindByPublicEndpoint(binding.GetPublicEndpoint());
-  SHARDNAT_CHECK(session != nullptr);
-  if (!activity_puller_) table_->fast_table().RecordMissedEvent(now, sessions.GetId(*session));
-  if (!activity_puller_ || TrackSegmentEvent(now, event, *session, table_->nat().tracker())) {
-    session_writer_.SettleEvents(event);
-  }
-}
-
-void FastSlice::HandleLostEvents(Time now) {
-  next_scan_time_ = std::max(now, last_scan_time_ + kMinLostEventScanInterval);
-}
-
-Time FastSlice::ScanForLostEvents(Time now) {
-  constexpr int kStepSize = 1024;
-  if (!lost_event_cursor_) {
-    if (now < next_scan_time_) return next_scan_time_;
-    lost_event_cursor_ = 0;
-    next_scan_time_ = kNever;
-    last_scan_time_ = now;
-  }
-  FastTable& fast_table = table_->fast_table();
-  nat::SessionId& id = *lost_event_cursor_;
-  for (int count = 0; count < kStepSize && id < fast_table.GetIdLimit(); ++count, ++id) {
-    if (fast_table.TakeLostEvent(id) &&
-        table_->sessions().GetSession(id)->status != nat::SessionStatus::kDeleting) {
-      fast_table.RecordMissedEvent(now, id);
-    }
-  }
-  if (id < fast_table.GetIdLimit()) return now;
-  lost_event_cursor_.reset();
-  return next_scan_time_;
 }
 
 bool FastSlice::HandleMessage(Time now, store::ReplicaId sender, Bytes message,
@@ -125,18 +85,13 @@ bool FastSlice::InstallSomeMissingSessions() {
 
 Time FastSlice::Poll(Time now, std::optional<store::ReplicaId> buddy, MessageSender send_request) {
   RecheckWorkerSessions(now);
-  const Time scan_time = ScanForLostEvents(now);
-  const Time deadline = std::min(scan_time, PollActivity(now, buddy, send_request));
+  const Time deadline = PollActivity(now, buddy, send_request);
   return InstallSomeMissingSessions() ? now : deadline;
 }
 
 Time FastSlice::PollActivity(Time now, std::optional<store::ReplicaId> buddy,
                              MessageSender send_request) {
-  if (!activity_puller_) return kNever;
-  for (const auto& [id, time] : table_->fast_table().TakeMissedEvents()) {
-    table_->nat().tracker().TrackMissedEvent(now, *table_->sessions().GetSession(id));
-  }
-  if (!buddy) return kNever;
+  if (!activity_puller_ || !buddy) return kNever;
   if (const std::optional<ActivityRequest> request = activity_puller_->TakeRequest(now, *buddy)) {
     send_request(BuildMessage(/*is_report=*/false, wire::EncodeRecord(*request)));
   }

@@ -42,9 +42,6 @@ class FastSlice {
 
   // See replication::Replica::GetTranslationEndTime(). The replicas' `ip_id_parity` must differ.
   void SetLease(Time end_time, bool ip_id_parity);
-  void HandleEvent(Time now, const fastpath::Binding& binding, const fastpath::SegmentEvent& event);
-  // The fast path has marked some sessions of this worker with fastpath::RecordLostEvent().
-  void HandleLostEvents(Time now);
   // `message` is from another replica. Returns false if it is malformed.
   bool HandleMessage(Time now, store::ReplicaId sender, Bytes message, MessageSender reply);
   // `buddy` is that of the slice's record. Returns the time of the next call.
@@ -60,8 +57,6 @@ class FastSlice {
   void RecheckWorkerSessions(Time now);
   // Returns whether more sessions may fit.
   bool InstallSomeMissingSessions();
-  // Returns the time of the next call.
-  Time ScanForLostEvents(Time now);
   Time PollActivity(Time now, std::optional<store::ReplicaId> buddy, MessageSender send_request);
   std::vector<uint8_t> BuildMessage(bool is_report, Bytes body) const;
 
@@ -73,9 +68,6 @@ class FastSlice {
   const ReplicatedTable* previous_table_ = nullptr;
   std::optional<ActivityPuller> activity_puller_;  // Only as owner.
   Time next_recheck_time_ = Time::min();
-  std::optional<nat::SessionId> lost_event_cursor_;  // Set during a scan.
-  Time next_scan_time_ = kNever;
-  Time last_scan_time_ = Time::min();
   bool ip_id_parity_ = false;
 };
 

@@ -5,21 +5,12 @@ namespace {
 
 using fastpath::SessionMode;
 
-// The worker keeps every packet that may have to wait for the log, or must not be translated: those
-// of a handshake, of a renewal, before an expiry, and after a close.
-SessionMode SelectMode(const nat::Session& session) {
-  if (!session.CanTranslate() || session.is_expiring ||
-      (session.is_number_uncommitted && session.protocol != packet::Protocol::kTcp) ||
-      (session.flow_state & (nat::kOverdue | nat::kRenewing)) != 0) {
-    return SessionMode::kPassToWorker;
-  }
-  if (session.protocol != packet::Protocol::kTcp) {
-    return session.remote_port == packet::udp::kDnsPort ? SessionMode::kTranslateAndReport
-                                                        : SessionMode::kTranslate;
-  }
-  const bool is_open =
-      (session.flow_state & nat::kAnswered) != 0 && !nat::IsClosed(session.flow_state);
-  return is_open ? SessionMode::kTranslate : SessionMode::kPassToWorker;
+// Whether any packet of `session` may have to wait for the log, or must not be translated. The
+// worker gets every SYN in any case.
+bool NeedsWorker(const nat::Session& session) {
+  return !session.CanTranslate() || session.is_expiring ||
+         session.idle_state != nat::IdleState::kCurrent ||
+         (session.is_number_uncommitted && session.protocol != packet::Protocol::kTcp);
 }
 
 }  // namespace
@@ -73,15 +64,15 @@ void FastTable::RecordCommitTimes(Time now) {
 }
 
 void FastTable::UpdateSession(nat::SessionId id, const nat::Session& session, bool is_vm_silent) {
-  SessionMode mode = is_vm_silent ? SessionMode::kPassToWorker : SelectMode(session);
-  if (held_ids_.contains(id) && mode != SessionMode::kPassToWorker) {
-    // The VM can answer a SYN-ACK before the hold ends, which would then reorder its segments.
-    mode = session.protocol == packet::Protocol::kTcp ? SessionMode::kTranslateOutbound
-                                                      : SessionMode::kPassToWorker;
-  }
   if (!IsInstalled(id)) InstallSession(id, session);
-  if (session.protocol != packet::Protocol::kTcp) UpdateDatagramRules(id, session);
-  if (IsInstalled(id)) session_writer_.SetMode(indexes_[id], mode);
+  if (session.protocol != packet::Protocol::kTcp) UpdateCommitTime(id, session);
+  if (!IsInstalled(id)) return;
+  if (!session.is_number_uncommitted) {
+    session_writer_.SetConnectionNumber(indexes_[id], session.connection_number);
+  }
+  const bool needs_worker = is_vm_silent || NeedsWorker(session) || held_ids_.contains(id);
+  session_writer_.SetMode(indexes_[id],
+                          needs_worker ? SessionMode::kPassToWorker : SessionMode::kTranslate);
 }
 
 void FastTable::InstallSession(nat::SessionId id, const nat::Session& session) {
@@ -104,7 +95,7 @@ void FastTable::InstallSession(nat::SessionId id, const nat::Session& session) {
   slice_writer_.SetComplete(false);
 }
 
-void FastTable::UpdateDatagramRules(nat::SessionId id, const nat::Session& session) {
+void FastTable::UpdateCommitTime(nat::SessionId id, const nat::Session& session) {
   if (id >= commit_times_ns_.size()) commit_times_ns_.resize(id + 1, fastpath::kUnknownCommitTime);
   const bool is_committed = session.CanTranslate() && !session.is_number_uncommitted;
   if (session.has_ended) {
@@ -113,13 +104,10 @@ void FastTable::UpdateDatagramRules(nat::SessionId id, const nat::Session& sessi
     commit_times_ns_[id] = kNewCommit;
     newly_committed_ids_.push_back(id);
   }
-  if (!IsInstalled(id)) return;
-  session_writer_.SetCommitTime(indexes_[id], commit_times_ns_[id]);
-  if (is_committed) session_writer_.SetConnectionNumber(indexes_[id], session.connection_number);
+  if (IsInstalled(id)) session_writer_.SetCommitTime(indexes_[id], commit_times_ns_[id]);
 }
 
 void FastTable::RemoveSession(nat::SessionId id) {
-  missed_event_times_.erase(id);
   if (id < commit_times_ns_.size()) commit_times_ns_[id] = fastpath::kUnknownCommitTime;
   if (IsInstalled(id)) session_writer_.RemoveSession(indexes_[id]);
   if (id < indexes_.size()) missing_count_ -= std::exchange(indexes_[id], kUnused) == kMissing;
@@ -133,38 +121,10 @@ void FastTable::PrefetchBinding(const packet::FlowKey& flow, Endpoint public_end
   session_writer_.PrefetchBuckets(flow, public_endpoint);
 }
 
-std::optional<nat::MirroredActivity> FastTable::ReadActivity(Time now, nat::SessionId id) const {
+std::optional<Time> FastTable::ReadLastPacketTime(Time now, nat::SessionId id) const {
   if (!IsInstalled(id)) return std::nullopt;
   const std::optional<Time> time = session_writer_.GetLastPacketTime(indexes_[id], now);
-  if (!time) return std::nullopt;
-  return nat::MirroredActivity{std::min(*time, now), ToLastSegments(GetSequenceNumbers(id))};
-}
-
-std::array<fastpath::SequenceNumbers, 2> FastTable::GetSequenceNumbers(nat::SessionId id) const {
-  return {session_writer_.GetSequenceNumbers(indexes_[id], packet::Direction::kOutbound),
-          session_writer_.GetSequenceNumbers(indexes_[id], packet::Direction::kInbound)};
-}
-
-void FastTable::RequestEvents(nat::SessionId id) {
-  if (IsInstalled(id)) session_writer_.RequestEvents(indexes_[id]);
-}
-
-bool FastTable::HasUnsettledEvents(nat::SessionId id) const {
-  return IsInstalled(id) && session_writer_.HasUnsettledEvents(indexes_[id]);
-}
-
-bool FastTable::HasMissedEventSince(Time time, nat::SessionId id) const {
-  const auto entry = missed_event_times_.find(id);
-  return entry != missed_event_times_.end() && entry->second >= time;
-}
-
-nat::TcpTracker::LastSegments ToLastSegments(
-    const std::array<fastpath::SequenceNumbers, 2>& numbers) {
-  const auto& [vm, remote] = numbers;
-  nat::TcpTracker::LastSegments segments;
-  if (vm != fastpath::SequenceNumbers()) segments.vm = {{vm.sequence_end, vm.ack}};
-  if (remote != fastpath::SequenceNumbers()) segments.remote_ack = remote.ack;
-  return segments;
+  return time ? std::optional(std::min(*time, now)) : std::nullopt;
 }
 
 }  // namespace shardnat::slice

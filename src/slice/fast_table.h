@@ -3,7 +3,6 @@
 #include <utility>
 #include <vector>
 
-#include "absl/container/btree_map.h"
 #include "absl/container/btree_set.h"
 #include "fastpath/copy_rules.h"
 #include "fastpath/session_writer.h"
@@ -40,34 +39,7 @@ class FastTable final : public nat::SessionMirror {
   void RemoveSession(nat::SessionId id) override;
   void PrefetchSession(nat::SessionId id) const override;
   void PrefetchBinding(const packet::FlowKey& flow, Endpoint public_endpoint) const override;
-  std::optional<nat::MirroredActivity> ReadActivity(Time now, nat::SessionId id) const override;
-  // By the sender's Direction. Only for a session with activity.
-  std::array<fastpath::SequenceNumbers, 2> GetSequenceNumbers(nat::SessionId id) const;
-  // Only for such a session, when the worker tracks a later segment of its VM.
-  void ClearVmSequenceNumbers(nat::SessionId id) {
-    session_writer_.ClearSequenceNumbers(indexes_[id], packet::Direction::kOutbound);
-  }
-
-  // The fast path has translated a FIN, RST or DNS message while this replica was not the owner, or
-  // has lost its event.
-  void RecordMissedEvent(Time now, nat::SessionId id) {
-    missed_event_times_[id] = last_missed_event_time_ = now;
-  }
-  nat::SessionId GetIdLimit() const { return indexes_.size(); }
-  // See fastpath::SessionWriter::TakeLostEvent().
-  bool TakeLostEvent(nat::SessionId id) {
-    return IsInstalled(id) && session_writer_.TakeLostEvent(indexes_[id]);
-  }
-  bool HasMissedEventSince(Time time, nat::SessionId id) const;
-  // Whether the fast path has translated a FIN or RST that the worker has not finished tracking.
-  bool HasUnsettledEvents(nat::SessionId id) const;
-  // See fastpath::SessionWriter::RequestEvents().
-  void RequestEvents(nat::SessionId id);
-  Time GetLastMissedEventTime() const { return last_missed_event_time_; }
-  // Returns the time of the last missed event of each session that has had one, and forgets them.
-  absl::btree_map<nat::SessionId, Time> TakeMissedEvents() {
-    return std::exchange(missed_event_times_, {});
-  }
+  std::optional<Time> ReadLastPacketTime(Time now, nat::SessionId id) const override;
 
   // Since when this replica has known that the UDP or ping session `id` is committed. It is in the
   // future until the first RecordCommitTimes() after that. See
@@ -98,8 +70,7 @@ class FastTable final : public nat::SessionMirror {
   static constexpr uint64_t kNewCommit = fastpath::kUnknownCommitTime - 1;
 
   void InstallSession(nat::SessionId id, const nat::Session& session);
-  // For a UDP or ping session, whose outbound packets could all open one.
-  void UpdateDatagramRules(nat::SessionId id, const nat::Session& session);
+  void UpdateCommitTime(nat::SessionId id, const nat::Session& session);
   bool IsInstalled(nat::SessionId id) const {
     return id < indexes_.size() && indexes_[id] < kMissing;
   }
@@ -111,16 +82,11 @@ class FastTable final : public nat::SessionMirror {
   std::vector<uint32_t> indexes_;  // By nat::SessionId.
   uint32_t missing_count_ = 0;
   nat::SessionId scan_id_ = 0;
-  absl::btree_map<nat::SessionId, Time> missed_event_times_;
-  Time last_missed_event_time_ = Time::min();
   std::vector<uint64_t> commit_times_ns_;  // By nat::SessionId. Only of UDP and ping sessions.
   std::vector<nat::SessionId> newly_committed_ids_;
   absl::btree_set<nat::SessionId> held_ids_;
   std::vector<nat::SessionId> released_ids_;
   std::vector<nat::SessionId> flushed_ids_;
 };
-
-nat::TcpTracker::LastSegments ToLastSegments(
-    const std::array<fastpath::SequenceNumbers, 2>& numbers);
 
 }  // namespace shardnat::slice

@@ -149,7 +149,8 @@ TEST_F(LookupTest, HolderKeepsABucketUntilItsLastSessionEnds) {
   a_.CommitLog();
   EXPECT_EQ(a_.released_buckets.size(), version_2_->bucket_count() - 1);
 
-  a_.RunAndCommit(63s);
+  a_.ReceiveCloseNotice();
+  a_.RunAndCommit(3s);
   EXPECT_EQ(a_.released_buckets.size(), version_2_->bucket_count());
 }
 

@@ -19,7 +19,7 @@ nat::Inheritance GetInheritance(replication::OwnershipCause cause, const replica
                                 const Settings& settings) {
   if (cause != replication::OwnershipCause::kTakeover) return nat::Inheritance::kComplete;
   // The last quarter of the timeout is a margin for transit time and clock drift.
-  return log.GetInheritedLag() > settings.handshake_commit_timeout * 3 / 4
+  return log.GetInheritedLag() > settings.renewal_commit_timeout * 3 / 4
              ? nat::Inheritance::kLagging
              : nat::Inheritance::kRecent;
 }
@@ -114,9 +114,8 @@ Time Ownership::Poll(Time now, InputState input_state) {
     deadline = std::min(deadline, expiry.RunTimers(now, emitter_));
     deadline = std::min(deadline, table_.nat().logger().Poll(now));
   }
-  deadline = std::min(deadline, expiry.SendProbes(now, emitter_));
-  update_waits_.EndConfirmedWaits(now);
-  deadline = std::min(deadline, update_waits_.EndSynAckWaits(now));
+  deadline = std::min(deadline, expiry.SendQueries(now, emitter_));
+  renewal_waits_.EndConfirmedWaits(now);
   deadline = std::min(deadline, queues_.ReleaseDeferredPackets(now));
   deadline = std::min(deadline, admission_.Poll(now, input_state));
   if (HasCurrentMap()) {
@@ -172,15 +171,12 @@ void Ownership::HandleMessage(Time now, tunnel::TopicHeader header, Bytes messag
 
 void Ownership::HandleCommit(Time now, replication::LogIndex commit_index) {
   wait_limiter_.DiscardExpiredPackets(now);
-  update_waits_.EndCommittedWaits(now, commit_index);
+  renewal_waits_.EndCommittedWaits(now, commit_index);
   table_.nat().logger().HandleCommit(now, commit_index);
   lookups_.HandleCommit(now, commit_index);
   queues_.ReleaseCommittedPackets(
-      now, {WaitCause::kReuseBarrier}, commit_index,
-      [this](Time release_time, TransitPacket& packet) {
-        packet_path_.ProcessOutbound(release_time, packet, sessions_.FindByFlow(packet.GetFlow()),
-                                     /*follows_commit=*/true);
-      });
+      now, {WaitCause::kNumberCommit}, commit_index,
+      [this](Time release_time, TransitPacket& packet) { ProcessPacket(release_time, packet); });
   admission_.HandleCommit(now, commit_index);
   overflow_.HandleCommit(commit_index);
   close_notices_.HandleCommit(commit_index);
@@ -210,13 +206,11 @@ void Ownership::HandleSessionConfirmed(Time now, nat::Session& session) {
     }
     if (queues_.GetCount(key) == 0) return table_.nat().logger().Delete(session);
   }
-  queues_.ReleaseAllPackets(
-      now, key, [this, try_refuse_packet](Time release_time, TransitPacket& packet) {
-        if (!packet.IsOutbound()) return ProcessPacket(release_time, packet);
-        if (try_refuse_packet(release_time, packet)) return;
-        packet_path_.ProcessOutbound(release_time, packet, sessions_.FindByFlow(packet.GetFlow()),
-                                     /*follows_commit=*/true);
-      });
+  queues_.ReleaseAllPackets(now, key,
+                            [this, try_refuse_packet](Time release_time, TransitPacket& packet) {
+                              if (try_refuse_packet(release_time, packet)) return;
+                              ProcessPacket(release_time, packet);
+                            });
 }
 
 void Ownership::HandleSessionRemoved(Time now, nat::SessionId id, TenantId tenant) {

@@ -71,12 +71,12 @@ class Ownership final : private SessionObserver, private PacketProcessor {
   HolderSummaries holder_summaries_;
   Overflow overflow_;
   WaitLimiter wait_limiter_{context_, queues_, emitter_, admission_};
-  UpdateWaits update_waits_{context_, table_, log_, queues_, emitter_, *this};
+  RenewalWaits renewal_waits_{context_, table_, log_, queues_, *this};
   CloseNotices close_notices_{context_, table_, log_};
   LookupExecutor lookups_{context_,      table_,        log_,       queues_,
                           wait_limiter_, emitter_,      admission_, holder_summaries_,
                           overflow_,     close_notices_};
-  PacketPath packet_path_{context_, table_,   log_,       wait_limiter_, update_waits_,
+  PacketPath packet_path_{context_, table_,   log_,       wait_limiter_, renewal_waits_,
                           emitter_, lookups_, admission_, close_notices_};
 };
 

@@ -77,78 +77,54 @@ void PacketPath::HandleFragment(Time now, TransitPacket& packet) {
 
 void PacketPath::ProcessPacket(Time now, TransitPacket& packet) {
   if (packet.IsOutbound()) {
-    ProcessOutbound(now, packet, sessions_.FindByFlow(packet.GetFlow()));
+    ProcessOutbound(now, packet);
   } else {
     ProcessInbound(now, packet);
   }
 }
 
-void PacketPath::ProcessOutbound(Time now, TransitPacket& packet, nat::Session* session,
-                                 bool follows_commit) {
-  if (const auto notice = ReadCloseNotice(packet); notice && session != nullptr) {
+void PacketPath::ProcessOutbound(Time now, TransitPacket& packet) {
+  nat::Session* session = sessions_.FindByFlow(packet.GetFlow());
+  if (emitter_.TryDropCopy(packet, session)) return;
+  if (session == nullptr) return lookups_.ContinueLookup(now, packet);
+  if (const auto notice = ReadCloseNotice(packet)) {
     return close_notices_.ApplyNotice(now, packet.header.vm, *notice, session);
   }
-  if (emitter_.TryDropCopy(packet, session)) return;
-  // A VM that has taken over an inside address cannot use its predecessor's session.
-  const bool is_of_other_vm = session != nullptr && session->vm != packet.header.vm;
-  if (session == nullptr || (is_of_other_vm && !packet.CanOpenSession())) {
-    lookups_.ContinueLookup(now, packet);
-    return;
-  }
-  if (packet.view.IsInitialSyn() && !is_of_other_vm &&
-      tracker_.IsReplayedSyn(now, *session, packet.view)) {
-    return context_.drops.Add(Drop::kReplayedSyn);
-  }
+
   const tunnel::PacketMarks& marks = packet.header.marks;
-  if (session->status == nat::SessionStatus::kLive) {
-    if (is_of_other_vm) {
-      logger_.Delete(*session);
-    } else if (packet.CanOpenSession() && marks.is_previous_closed &&
-               marks.connection_number > session->connection_number) {
-      logger_.EndSession(now, *session);
-    } else if (!session->has_ended && session->IsReopenedBy(packet.view)) {
-      const bool may_have_copy = packet.header.history.IsExpired(now, nat::kTickDuration);
-      tracker_.Reopen(now, *session, may_have_copy);
-      follows_commit = false;
-    }
-  } else if (session->status == nat::SessionStatus::kUnconfirmed && !is_of_other_vm) {
+  if (session->vm != packet.header.vm) {
+    // A VM that has taken over an inside address cannot use its predecessor's session.
+    if (!packet.CanOpenSession()) return lookups_.ContinueLookup(now, packet);
+    if (session->status == nat::SessionStatus::kLive) logger_.Delete(*session);
+  } else if (session->status == nat::SessionStatus::kUnconfirmed) {
     nat::PacketTracker::ConfirmByPacket(*session, packet.view, packet.direction);
+  } else if (session->status == nat::SessionStatus::kLive && packet.CanOpenSession() &&
+             marks.is_previous_closed && marks.connection_number > session->connection_number) {
+    logger_.EndSession(now, *session);
   }
-  if (session->status != nat::SessionStatus::kLive) {
-    QueueForSession(now, packet, *session);
-    return;
-  }
-  if (session->has_ended) {
+  if (session->status != nat::SessionStatus::kLive) return QueueForSession(now, packet, *session);
+  UseSession(now, packet, *session);
+}
+
+void PacketPath::UseSession(Time now, TransitPacket& packet, nat::Session& session) {
+  if (session.has_ended) {
     if (packet.CanOpenSession()) return admission_.AdmitPacket(now, packet);
     return context_.drops.Add(Drop::kOutboundWithoutSession);
   }
-  if (tracker_.NeedsRenewal(now, *session, packet.view)) {
-    return update_waits_.QueueForRenewal(now, packet, *session);
+  if (tracker_.NeedsRenewal(now, session, packet.view)) {
+    return renewal_waits_.QueueForRenewal(now, packet, session);
   }
-  if (packet.CanOpenSession() && !session->HasCommittedNumber(marks.connection_number)) {
-    logger_.RaiseConnectionNumber(now, *session, marks.connection_number);
-    return wait_limiter_.QueuePacket(now, {WaitCause::kReuseBarrier}, packet, log_.AppendBarrier());
+  const tunnel::ConnectionNumber number = packet.header.marks.connection_number;
+  if (packet.CanOpenSession() && !session.HasCommittedNumber(number)) {
+    logger_.RaiseConnectionNumber(now, session, number);
+    return wait_limiter_.QueuePacket(now, {WaitCause::kNumberCommit}, packet, log_.AppendBarrier());
   }
-  if (!follows_commit && session->MayBeRestartedBy(packet.view)) {
-    // The other replica may have seen the previous connection close, and would expire this one.
-    logger_.LogUpdate(now, *session);
-    wait_limiter_.QueuePacket(now, {WaitCause::kReuseBarrier}, packet, log_.AppendBarrier());
-    return;
-  }
-  TrackPacket(now, packet, *session);
+  tracker_.TrackPacket(now, session, packet.view, packet.direction);
   if (packet::IsIcmpError(packet.view, packet::IcmpError::kReachabilityAnswer)) {
-    sessions_.lifetimes().RecordHostOutage(*session, packet::GetReachabilityDuration(packet.view));
-    if (const auto answer = packet::ReadConnectionProbe(packet.view)) {
-      if (const auto activity = table_.fast_table().ReadActivity(now, sessions_.GetId(*session))) {
-        tracker_.TrackActivity(now, *session, *activity);
-      }
-      const bool has_closed = tracker_.TrackProbeAnswer(now, *session, *answer);
-      return context_.activity.Add(Activity::kKeepaliveReset, has_closed);
-    }
-    tracker_.TrackAnswerWithoutReport(now, *session);
+    sessions_.lifetimes().RecordHostOutage(session, packet::GetReachabilityDuration(packet.view));
     return context_.activity.Add(Activity::kReachabilityQueryAnswered);
   }
-  emitter_.TranslateOutbound(packet, *session);
+  emitter_.TranslateOutbound(packet, session);
 }
 
 void PacketPath::ProcessInbound(Time now, TransitPacket& packet) {
@@ -171,35 +147,10 @@ void PacketPath::ProcessInbound(Time now, TransitPacket& packet) {
   } else if (nat::IsTtlExpired(packet.view)) {
     emitter_.AnswerExpiredTtl(now, packet);
   } else if (tracker_.NeedsRenewal(now, *session, packet.view)) {
-    update_waits_.QueueForRenewal(now, packet, *session);
+    renewal_waits_.QueueForRenewal(now, packet, *session);
   } else {
-    // Only the SYN-ACK that establishes the session, because anyone can spoof later ones.
-    const nat::SessionId id = sessions_.GetId(*session);
-    if (packet.view.HasTcpFlag(packet::tcp::kSyn) && (session->flow_state & nat::kAnswered) == 0) {
-      table_.fast_table().HoldSession(id);
-    }
-    TrackPacket(now, packet, *session);
-    if (!update_waits_.DelayForHandshake(now, packet, *session)) {
-      table_.fast_table().ReleaseSession(id);
-      emitter_.TranslateInbound(packet, *session);
-    }
-  }
-}
-
-void PacketPath::TrackPacket(Time now, const TransitPacket& packet, nat::Session& session) {
-  // The tracker compares a segment with those before it, which the fast path may have translated.
-  if (packet.view.kind == packet::PacketKind::kTcp) {
-    FastTable& fast_table = table_.fast_table();
-    const nat::SessionId id = sessions_.GetId(session);
-    if (const auto activity = fast_table.ReadActivity(now, id)) {
-      if (packet.IsOutbound()) fast_table.ClearVmSequenceNumbers(id);
-      tracker_.TrackActivity(now, session, *activity);
-    }
-  }
-  tracker_.TrackPacket(now, session, packet.view, packet.direction);
-  // The fast path has not seen this FIN, and may translate its acknowledgment.
-  if (packet.view.HasTcpFlag(packet::tcp::kFin)) {
-    table_.fast_table().RequestEvents(sessions_.GetId(session));
+    tracker_.TrackPacket(now, *session, packet.view, packet.direction);
+    emitter_.TranslateInbound(packet, *session);
   }
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "slice/lookup_executor.h"
-#include "slice/update_waits.h"
+#include "slice/renewal_waits.h"
 #include "slice/wait_limiter.h"
 
 namespace shardnat::slice {
@@ -20,7 +20,7 @@ void ReturnIncompletePackets(Time now, SliceContext& context, Emitter& emitter);
 class PacketPath {
  public:
   PacketPath(SliceContext& context, ReplicatedTable& table, replication::Log& log,
-             WaitLimiter& wait_limiter, UpdateWaits& update_waits, Emitter& emitter,
+             WaitLimiter& wait_limiter, RenewalWaits& renewal_waits, Emitter& emitter,
              LookupExecutor& lookups, Admission& admission, CloseNotices& close_notices)
       : context_(context),
         table_(table),
@@ -29,7 +29,7 @@ class PacketPath {
         tracker_(table.nat().tracker()),
         log_(log),
         wait_limiter_(wait_limiter),
-        update_waits_(update_waits),
+        renewal_waits_(renewal_waits),
         emitter_(emitter),
         lookups_(lookups),
         admission_(admission),
@@ -39,14 +39,13 @@ class PacketPath {
   void ReceivePacket(Time now, TransitPacket& packet);
   // For a valid, whole packet, also after a wait.
   void ProcessPacket(Time now, TransitPacket& packet);
-  // `session` is the flow's, or null. A SYN that `follows_commit` needs no further barrier.
-  void ProcessOutbound(Time now, TransitPacket& packet, nat::Session* session,
-                       bool follows_commit = false);
 
  private:
   void HandleFragment(Time now, TransitPacket& packet);
+  void ProcessOutbound(Time now, TransitPacket& packet);
+  // For an outbound packet of the VM of the live `session`.
+  void UseSession(Time now, TransitPacket& packet, nat::Session& session);
   void ProcessInbound(Time now, TransitPacket& packet);
-  void TrackPacket(Time now, const TransitPacket& packet, nat::Session& session);
   void QueueForSession(Time now, const TransitPacket& packet, const nat::Session& session);
 
   SliceContext& context_;
@@ -56,7 +55,7 @@ class PacketPath {
   nat::PacketTracker& tracker_;
   replication::Log& log_;
   WaitLimiter& wait_limiter_;
-  UpdateWaits& update_waits_;
+  RenewalWaits& renewal_waits_;
   Emitter& emitter_;
   LookupExecutor& lookups_;
   Admission& admission_;

@@ -66,13 +66,11 @@ TEST_F(ReleaseBudgetTest, SynsThatReuseOpenSessions) {
   for (uint16_t port = 1; port <= kFloodPacketCount; ++port) {
     owner_.ReceiveFromVm(MakeSegment(kSyn, port));
     owner_.CommitLog();
-    owner_.ReceiveReply(kSyn | kAck);
-    owner_.CommitLog();
   }
   for (uint16_t port = 1; port <= kFloodPacketCount; ++port) {
-    packet::PacketSpec syn = MakeSegment(kSyn, port);
-    syn.sequence = 1'000'000;
-    owner_.ReceiveFromVm(syn);
+    owner_.ReceiveFromVm(
+        MakeSegment(kSyn, port),
+        {.vm = kVm, .tenant = kTenant, .marks = {tunnel::ConnectionNumber::Make(1, 1)}});
   }
   EXPECT_EQ(RunUntilIdle(), kFloodPacketCount);
 }
@@ -81,14 +79,6 @@ TEST_F(ReleaseBudgetTest, ResetsOfUnknownFlows) {
   for (uint16_t port = 1; port <= kFloodPacketCount; ++port) {
     owner_.ReceiveFromVm(MakeSegment(kAck, port));
   }
-  EXPECT_EQ(RunUntilIdle(), kFloodPacketCount);
-}
-
-TEST_F(ReleaseBudgetTest, RepliesBehindAHandshake) {
-  owner_.ReceiveFromVm(MakeSegment(kSyn));
-  owner_.CommitLog();
-  owner_.ReceiveReply(kSyn | kAck);
-  for (size_t index = 1; index < kFloodPacketCount; ++index) owner_.ReceiveReply(kAck);
   EXPECT_EQ(RunUntilIdle(), kFloodPacketCount);
 }
 

@@ -16,8 +16,8 @@ bool IsMatch(const SessionFilter& filter, const nat::Session* session) {
 // The table learns of the fast path's packets only when the session's timer fires.
 Duration GetIdleDuration(Time now, const nat::SessionTable& table, const nat::Session& session) {
   const Duration duration = table.lifetimes().GetIdleDuration(now, session);
-  const auto activity = table.mirror().ReadActivity(now, table.GetId(session));
-  return activity ? std::clamp(now - activity->last_packet_time, Duration{}, duration) : duration;
+  const std::optional<Time> time = table.mirror().ReadLastPacketTime(now, table.GetId(session));
+  return time ? std::clamp(now - *time, Duration{}, duration) : duration;
 }
 
 }  // namespace

@@ -12,7 +12,7 @@ absl::Status ValidateSettings(const Settings& settings) {
 
   RETURN_IF_ERROR(nat::ValidateSettings(settings.nat));
   for (const auto& [name, duration] :
-       {std::pair("handshake_commit_timeout", settings.handshake_commit_timeout),
+       {std::pair("renewal_commit_timeout", settings.renewal_commit_timeout),
         std::pair("quota.retransmission_interval", settings.quota.retransmission_interval)}) {
     if (duration <= 0s || duration >= settings.first_packet_timeout) {
       return MakeInvalidArgument(

@@ -17,10 +17,10 @@ struct Settings {
   // How long a packet waits for each of the buddy, a grant and a map. It is shorter than TCP's
   // initial retransmission timeout.
   Duration first_packet_timeout = 900ms;
-  // A SYN-ACK waits for the commit of its Update, or for proof that the owner was still the owner
-  // this long after the Update. A new owner whose log may lag by nearly this much treats opening
-  // sessions as established.
-  Duration handshake_commit_timeout = 400ms;
+  // A packet that renews an overdue session waits for the commit of its Update, or for proof that
+  // the owner was still the owner this long after the Update. A new owner whose log may lag by
+  // nearly this much renews all sessions.
+  Duration renewal_commit_timeout = 400ms;
   // The interval between a previous holder's searches for buckets in which it has no session left.
   Duration release_scan_interval = 1s;
 

@@ -97,45 +97,20 @@ TEST_F(SliceTest, CommitWithoutLeaseTranslatesNothing) {
   EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 1);
 }
 
-TEST_F(SliceTest, SynAckAndTheDataBehindItWaitForTheCommit) {
+TEST_F(SliceTest, SynAckNeedsNoBuddy) {
   OpenFlow();
+  owner_.log.has_buddy = false;
   owner_.ReceiveReply(kSyn | kAck);
-  owner_.ReceiveReply(kAck);
-  EXPECT_TRUE(owner_.deliveries.empty());
-  owner_.CommitLog();
-  ASSERT_EQ(owner_.deliveries.size(), 2);
-  EXPECT_TRUE(owner_.deliveries[0].GetView().HasTcpFlag(kSyn));
-}
-
-TEST_F(SliceTest, HandshakeDeliveredWithoutCommitOutlivesTakeover) {
-  OpenFlow();
-  owner_.ReceiveReply(kSyn | kAck);
-  owner_.RunFor(500ms);
-  EXPECT_TRUE(owner_.deliveries.empty());  // The buddy may have taken over with a short lag.
-  owner_.log.confirmation_time = owner_.now;
-  owner_.RunFor();
   EXPECT_EQ(owner_.deliveries.size(), 1);
-
-  buddy_.log.inherited_lag = 500ms;
-  buddy_.StartOwning(OwnershipCause::kTakeover);
-  buddy_.RunFor(1h);
-  buddy_.RunAndCommit(1s);
-  EXPECT_EQ(buddy_.slice.GetSessionCount(), 1);
 }
 
-TEST_F(SliceTest, UnansweredSynExpiresAfterAPromptTakeover) {
-  OpenFlow();
-  buddy_.log.inherited_lag = 100ms;
-  buddy_.StartOwning(OwnershipCause::kTakeover);
-  buddy_.RunAndCommit(71s);
-  EXPECT_EQ(buddy_.slice.GetSessionCount(), 0);
-}
-
-TEST_F(SliceTest, SynOnClosedSessionIsAdmittedAgainOnTheSamePort) {
+TEST_F(SliceTest, SynAfterACloseIsAdmittedAgainOnTheSamePort) {
   EstablishFlow();
-  owner_.RunFor(3s);  // Earlier, a SYN with the same sequence number is dropped as a copy.
   owner_.ReceiveFromVm(MakeSegment(kRst));
-  owner_.ReceiveFromVm(MakeSegment(kSyn));
+  owner_.ReceiveFromVm(MakeSegment(kSyn), {.vm = kVm,
+                                           .tenant = kTenant,
+                                           .marks = {tunnel::ConnectionNumber::Make(1, 1),
+                                                     /*is_previous_closed=*/true}});
   owner_.CommitLog();  // The Delete.
   EXPECT_EQ(owner_.egress.size(), 2);
   owner_.CommitLog();  // The Create.
@@ -165,12 +140,11 @@ TEST_F(SliceTest, UnknownFlowIsResetWhileAnotherFlowOfItsTenantAwaitsAdmission) 
 }
 
 TEST_F(SliceTest, DeposedOwnerReturnsItsWaitingPackets) {
-  OpenFlow();
-  owner_.ReceiveReply(kSyn | kAck);
+  owner_.ReceiveFromVm(MakeSegment(kAck));
   owner_.ReceiveFromVm(MakeDatagram());
   owner_.slice.StopOwning(owner_.now);
   EXPECT_THAT(owner_.returned_directions,
-              testing::ElementsAre(nat::Direction::kInbound, nat::Direction::kOutbound));
+              testing::ElementsAre(nat::Direction::kOutbound, nat::Direction::kOutbound));
 }
 
 // Counterexample translate_unacked.

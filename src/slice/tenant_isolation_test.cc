@@ -8,10 +8,6 @@
 namespace shardnat::slice {
 namespace {
 
-using packet::tcp::kAck;
-using packet::tcp::kRst;
-using packet::tcp::kSyn;
-
 constexpr TenantId kOtherTenantId{2};
 
 class TenantIsolationTest : public testing::Test {
@@ -23,18 +19,19 @@ class TenantIsolationTest : public testing::Test {
 
   // Returns whether the connection was admitted.
   bool ConnectFlow(TenantId tenant, Endpoint inside, bool closes_at_once) {
-    const auto send_segment = [&](uint8_t tcp_flags) {
-      packet::PacketSpec spec = MakeSegment(tcp_flags);
-      spec.source = inside;
-      owner_.ReceiveFromVm(spec, {.vm = VmId{inside.address.value}, .tenant = tenant});
-    };
+    for (; !closes_.empty() && closes_.front().first <= owner_.now; closes_.pop_front()) {
+      const Endpoint closed = closes_.front().second;
+      owner_.ReceiveCloseNotice(VmId{closed.address.value}, kTenant, closed);
+    }
+    owner_.close_acks.clear();
     owner_.egress.clear();
     owner_.deliveries.clear();
-    send_segment(kSyn);
+    packet::PacketSpec syn = MakeSegment(packet::tcp::kSyn);
+    syn.source = inside;
+    owner_.ReceiveFromVm(syn, {.vm = VmId{inside.address.value}, .tenant = tenant});
     owner_.CommitLog();
     if (owner_.egress.empty()) return false;
-    owner_.ReceiveReply(kSyn | kAck);
-    if (closes_at_once) send_segment(kRst);
+    if (closes_at_once) closes_.emplace_back(owner_.now + nat::IdleTimeouts().tcp_closed, inside);
     return true;
   }
 
@@ -52,6 +49,7 @@ class TenantIsolationTest : public testing::Test {
   }
 
   ScriptedReplica owner_{kSliceA};
+  std::deque<std::pair<Time, Endpoint>> closes_;  // Of kTenant, with the times of their notices.
 };
 
 TEST_F(TenantIsolationTest, FloodOfHeldConnectionsLeavesPortsForOthers) {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/time.h"
-#include "nat/tcp_tracker.h"
+#include "nat/session.h"
 #include "packet/packet_view.h"
 #include "tunnel/format.h"
 #include "tunnel/transit_history.h"

@@ -16,17 +16,15 @@ namespace shardnat::slice {
 
 // What the packets of a queue wait for.
 enum class WaitCause : uint32_t {
-  kSessionCommit,    // One queue for each session that is not live.
-  kHandshakeCommit,  // One queue for each session: a SYN-ACK and the replies behind it.
-  kSynAck,           // One queue for each session: replies that have overtaken the SYN-ACK.
-  kRenewalCommit,    // One queue for each session that was overdue.
-  kAdmission,        // One queue for each tenant.
+  kSessionCommit,  // One queue for each session that is not live.
+  kRenewalCommit,  // One queue for each session that was overdue.
+  kAdmission,      // One queue for each tenant.
   kMap,
   kReferralRecovery,
   kRelayBarrier,
   kResetBarrier,
   kRefusalBarrier,  // One queue for each reason.
-  kReuseBarrier,    // A SYN that may start a new connection on an open session.
+  kNumberCommit,    // A packet whose connection number is not committed on its live session.
   kReleaseBudget,   // One queue for each tenant, internal to WaitQueues.
 };
 

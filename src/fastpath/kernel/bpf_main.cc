@@ -81,7 +81,6 @@ class FrameFinisher {
 
   // Returns the XDP action.
   int FinishFrame(CpuEntry& cpu) {
-    if (verdict_.has_event) ReportEvent();
     const int action = ApplyVerdict();
     if (verdict_.outcome == Counter::kRefusedWithoutCredit) {
       KernelMemory memory;
@@ -112,19 +111,6 @@ class FrameFinisher {
                                    state_.destination, sizeof(tunnel::Probe));
       default:
         return XDP_DROP;
-    }
-  }
-
-  // An established connection must not wait for a stopped worker, so the packet leaves anyway.
-  void ReportEvent() {
-    const Sender sender{TrafficClass::kTenantEvent, verdict_.sender.id};
-    if (bpf::TryQueueEvent({&worker_queues, &queue_shares}, verdict_.worker_index, state_.now_ns,
-                           verdict_.event, SelectWakeup(/*is_urgent=*/false),
-                           sender.GetQueueAccount())) {
-      return;
-    }
-    if (auto* session = KernelMemory::GetEntry<Session>(verdict_.event.session_index)) {
-      RecordLostEvent(shard_, verdict_.worker_index, *session);
     }
   }
 

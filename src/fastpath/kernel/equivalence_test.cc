@@ -76,7 +76,7 @@ class EquivalenceTest : public os::NetworkNamespaceFixture,
 
   void ChangeTables() {
     const uint32_t number = random_.DrawBelow(kFlowCount);
-    const auto mode = static_cast<SessionMode>(random_.DrawBelow(3));
+    const SessionMode mode = DrawChance(3) ? SessionMode::kPassToWorker : SessionMode::kTranslate;
     const bool has_lease = !DrawChance(20);
     const bool is_complete = !DrawChance(5);
     const std::optional<SessionIndex> previous_index = indexes_[number];
@@ -240,7 +240,6 @@ class EquivalenceTest : public os::NetworkNamespaceFixture,
 
   void ExpectRecords(const Input& input, const Verdict& verdict) {
     std::vector<Record> expected;
-    if (verdict.has_event) expected.push_back({bpf::RecordType::kEvent, CopyObject(verdict.event)});
     if (verdict.outcome == Counter::kPassedToWorker) {
       expected.push_back(
           {input.is_datagram ? bpf::RecordType::kDatagram : bpf::RecordType::kPlainPacket,

@@ -22,7 +22,6 @@ class KernelFastPath {
 
   const bpf::Object& object() const { return *object_; }
   const TableSet& tables() const { return tables_; }
-  // Its events are SegmentEvents.
   bpf::WorkerQueue& GetQueue(uint32_t worker_index) const { return *queues_[worker_index]; }
   // Has the datagrams with Verdict::has_credit.
   bpf::WorkerQueue& GetFirstPacketQueue(uint32_t worker_index) const {

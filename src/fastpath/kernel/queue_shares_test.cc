@@ -32,7 +32,7 @@ class QueueSharesTest : public os::NetworkNamespaceFixture {
   TestFlow AddFlow(uint32_t tenant, Protocol protocol, SessionMode mode) {
     TestFlow flow(++flow_count_, protocol);
     flow.attachment.tenant = flow.binding.tenant = TenantId{tenant};
-    last_index_ = worker_->AddSession(flow, mode).value();
+    EXPECT_TRUE(worker_->AddSession(flow, mode));
     return flow;
   }
 
@@ -46,14 +46,9 @@ class QueueSharesTest : public os::NetworkNamespaceFixture {
     const uint64_t drop_count = GetDropCount();
     SendPackets(AddFlow(2, Protocol::kUdp, SessionMode::kPassToWorker), kQuietPacketCount);
     EXPECT_EQ(GetDropCount(), drop_count);
-    const uint64_t lost_count = GetLostEventCount();
-    SendPackets(AddFlow(2, Protocol::kTcp, SessionMode::kTranslate), kQuietPacketCount,
-                {.tcp_flags = packet::tcp::kFin | packet::tcp::kAck});
-    EXPECT_EQ(GetLostEventCount(), lost_count);
   }
 
   uint64_t GetDropCount() const { return path_->tables().ReadCounter(Counter::kWorkerQueueFull); }
-  uint64_t GetLostEventCount() const { return path_->tables().shard().workers[0].lost_event_count; }
   size_t DrainQueue() const {
     return path_->GetQueue(0).ReadRecords(SIZE_MAX, [](const bpf::RecordHeader&, Bytes) {});
   }
@@ -62,7 +57,6 @@ class QueueSharesTest : public os::NetworkNamespaceFixture {
   std::optional<KernelFastPath> path_;
   std::optional<TestWorker> worker_;
   uint32_t flow_count_ = 0;
-  SessionIndex last_index_ = 0;
 };
 
 TEST_F(QueueSharesTest, FloodOfPacketsForTheWorker) {
@@ -82,16 +76,6 @@ TEST_F(QueueSharesTest, FloodOfPacketsWithoutANextHop) {
   SendPackets(AddFlow(1, Protocol::kUdp, SessionMode::kTranslate), kFloodPacketCount);
   EXPECT_GT(GetDropCount(), 0);
   ExpectRoomForOtherTenant();
-}
-
-TEST_F(QueueSharesTest, FloodOfEventsMarksOnlyItsSession) {
-  const TestFlow flow = AddFlow(1, Protocol::kUdp, SessionMode::kTranslateAndReport);
-  const SessionIndex index = last_index_;
-  SendPackets(flow, kFloodPacketCount);
-  EXPECT_GT(GetLostEventCount(), 0);
-  ExpectRoomForOtherTenant();
-  EXPECT_TRUE(worker_->sessions.TakeLostEvent(index));
-  EXPECT_FALSE(worker_->sessions.TakeLostEvent(last_index_));
 }
 
 }  // namespace

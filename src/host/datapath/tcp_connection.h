@@ -167,9 +167,6 @@ class TcpConnection {
     return is_confirmed_ && segment.sequence_end - remote_ack_ - 1 >= vm_end_ - remote_ack_;
   }
 
-  uint32_t vm_end() const { return vm_end_; }
-  uint32_t vm_ack() const { return vm_ack_; }
-
  private:
   // How far a segment's acknowledgment may lag for the VM to accept its data.
   static constexpr uint32_t kMaxAckLag = 1 << 16;
@@ -305,7 +302,8 @@ class TcpConnection {
       remote_ack_ = segment.ack;
       remote_window_ = segment.window;
       is_confirmed_ = has_remote_sent_since_reset_ = true;
-      if (has_vm_sent_since_reset_) has_remote_reset_ = false;
+      // A live VM answers data, and that answer cancels the RST.
+      if (has_vm_sent_since_reset_ && segment.IsEmpty()) has_remote_reset_ = false;
     }
     if (!segment.IsEmpty() && !IsRemoteFinAcked()) TrackInboundData(segment);
   }

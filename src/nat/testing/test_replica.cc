@@ -42,8 +42,8 @@ void TestReplica::SendSnapshot(Time now, TestReplica& receiver) {
 Time TestReplica::Poll(Time now) {
   const Time deadline = table().EndDueQuarantines(now);
   if (!table().IsOwned()) return deadline;
-  if (is_buddy_reporting) expiry().RecordBuddyReport(now, logger().GetCommitIndex());
-  return std::min({deadline, expiry().RunTimers(now, *this), expiry().SendProbes(now, *this),
+  if (is_buddy_reporting) expiry().RecordBuddyReport(logger().GetCommitIndex());
+  return std::min({deadline, expiry().RunTimers(now, *this), expiry().SendQueries(now, *this),
                    logger().Poll(now)});
 }
 

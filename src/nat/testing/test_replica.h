@@ -16,8 +16,8 @@ inline constexpr Ipv4Address kExamplePublicAddress = Ipv4Address::FromOctets(198
 packet::FlowKey MakeExampleFlow(uint32_t number, uint32_t tenant = 1,
                                 Endpoint remote = packet::kExampleServer);
 
-// A replica whose log the test delivers and commits. No fast path translates its packets, and no VM
-// answers its keepalives.
+// A replica whose log the test delivers and commits. No fast path translates its packets, and its
+// hosts answer each query at once.
 class TestReplica : private SessionDelegate,
                     private SessionMirror,
                     public VmProber,
@@ -49,20 +49,14 @@ class TestReplica : private SessionDelegate,
   uint64_t last_log_index = 0;
   int confirmed_count = 0;
   int removed_count = 0;
-  std::vector<SessionId> keepalive_ids;
-  uint32_t last_probe_id = 0;
   bool is_buddy_reporting = true;
 
  private:
   void UpdateSession(SessionId /*id*/, const Session& /*session*/, bool /*is_vm_silent*/) override {
   }
   void RemoveSession(SessionId /*id*/) override {}
-  std::optional<MirroredActivity> ReadActivity(Time /*now*/, SessionId /*id*/) const override {
+  std::optional<Time> ReadLastPacketTime(Time /*now*/, SessionId /*id*/) const override {
     return std::nullopt;
-  }
-  void SendKeepalive(const Session& session, uint32_t probe_id) override {
-    last_probe_id = probe_id;
-    keepalive_ids.push_back(table().GetId(session));
   }
   void SendReachabilityQuery(const Session& session, Duration /*idle_duration*/) override {
     table().timers().reachability().RecordContact(session.last_packet_tick, session);

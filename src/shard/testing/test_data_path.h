@@ -75,11 +75,6 @@ class TestDataPath final : private DataPath::Handler,
 
  private:
   void HandleInput(const SliceInput& input) override { slice_inputs.emplace_back(input); }
-  void HandleSegmentEvent(const fastpath::Binding& /*binding*/,
-                          const fastpath::SegmentEvent& event) override {
-    path.sessions().SettleEvents(event);
-  }
-  void HandleLostEvents() override {}
   void OnFrame(Time /*now*/, wire::Link& /*link*/, const wire::Frame& /*frame*/) override {}
   void OnLinkChange(Time /*now*/, wire::Link& /*link*/) override {}
   void ReportEvent(Event /*event*/) override {}

@@ -4,6 +4,7 @@
 #include <benchmark/benchmark.h>
 
 #include "base/check.h"
+#include "base/concatenate.h"
 #include "packet/checksum.h"
 #include "slice/testing/scripted_replica.h"
 
@@ -11,7 +12,6 @@ namespace shardnat::slice {
 namespace {
 
 using packet::tcp::kAck;
-using packet::tcp::kFin;
 using packet::tcp::kSyn;
 
 constexpr size_t kBatchSize = 128;
@@ -52,7 +52,7 @@ class ReplicaPair : private SliceOutput, private quota::FakeLog {
       buffer_ = segment;
       uint8_t* bytes = buffer_.data();
       if (direction == nat::Direction::kOutbound) {
-        Store16(bytes + packet::ipv4::kMinHeaderSize, flow.index / kTenantCount % UINT16_MAX + 1);
+        Store16(bytes + packet::ipv4::kMinHeaderSize, GetInsidePort(flow));
       } else {
         Store32(bytes + packet::ipv4::kDestinationOffset, flow.public_endpoint.address.value);
         Store16(bytes + packet::ipv4::kMinHeaderSize + packet::kDestinationPortOffset,
@@ -69,8 +69,23 @@ class ReplicaPair : private SliceOutput, private quota::FakeLog {
   void OpenFlows(std::span<Flow, kBatchSize> flows) {
     for (Flow& flow : flows) flow.index = opened_count_++;
     SendSegments(flows, nat::Direction::kOutbound, kSyn);
-    SendSegments(flows, nat::Direction::kInbound, kSyn | kAck);
-    SendSegments(flows, nat::Direction::kOutbound, kAck);
+  }
+
+  // One message for each flow, as if each had its own VM.
+  void SendCloseNotices(std::span<const Flow, kBatchSize> flows) {
+    for (const Flow& flow : flows) {
+      const tunnel::AttachmentMessage sender{
+          {.vm = kVm, .tenant = TenantId{flow.index % kTenantCount}}, kInside.address};
+      const tunnel::CloseNotice notice{.remote_address = kRemote.address,
+                                       .inside_port = GetInsidePort(flow),
+                                       .remote_port = kRemote.port,
+                                       .protocol = ToNumber(packet::Protocol::kTcp)};
+      owner_.HandleMessage(
+          now_, {.topic = tunnel::Topic::kCloseNotices},
+          ConcatenateBytes(wire::EncodeRecord(sender), wire::EncodeRecord(notice)));
+    }
+    commit_index = last_index;
+    owner_.HandleCommit(now_, commit_index);
   }
 
   void AdvanceTime(Duration duration) {
@@ -87,6 +102,10 @@ class ReplicaPair : private SliceOutput, private quota::FakeLog {
   }
 
  private:
+  static uint16_t GetInsidePort(const Flow& flow) {
+    return flow.index / kTenantCount % UINT16_MAX + 1;
+  }
+
   replication::LogIndex Append(Bytes record) override {
     SHARDNAT_CHECK(buddy_.ApplyRecord(now_, record, /*position=*/0).ok());
     return ++last_index;
@@ -145,8 +164,7 @@ void OpenAndCloseConnections(benchmark::State& state) {
   std::array<ReplicaPair::Flow, kBatchSize> batch;
   while (state.KeepRunningBatch(kBatchSize)) {
     pair.OpenFlows(batch);
-    pair.SendSegments(batch, nat::Direction::kOutbound, kFin | kAck);
-    pair.SendSegments(batch, nat::Direction::kInbound, kFin | kAck);
+    pair.SendCloseNotices(batch);
     pair.AdvanceTime(80ms);
   }
 }

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/concatenate.h"
 #include "packet/responses.h"
 
 namespace shardnat::slice {
@@ -115,11 +116,20 @@ void ScriptedReplica::ReceiveFromVm(const packet::PacketSpec& spec, PacketHeader
   ReceivePacket(nat::Direction::kOutbound, header, packet::BuildPacket(spec));
 }
 
+void ScriptedReplica::ReceiveCloseNotice(VmId vm, TenantId tenant, Endpoint inside) {
+  const tunnel::AttachmentMessage sender{{.vm = vm, .tenant = tenant}, inside.address};
+  const tunnel::CloseNotice notice{.remote_address = kRemote.address,
+                                   .inside_port = inside.port,
+                                   .remote_port = kRemote.port,
+                                   .protocol = ToNumber(packet::Protocol::kTcp)};
+  slice.HandleMessage(now, {.topic = tunnel::Topic::kCloseNotices},
+                      ConcatenateBytes(wire::EncodeRecord(sender), wire::EncodeRecord(notice)));
+}
+
 void ScriptedReplica::AnswerReachabilityQueries() {
   for (packet::StoredPacket& delivery : std::exchange(deliveries, {})) {
     const packet::PacketView query = delivery.GetView();
-    if (!packet::IsIcmpError(query, packet::IcmpError::kReachabilityQuery) ||
-        packet::ReadConnectionProbe(query)) {
+    if (!packet::IsIcmpError(query, packet::IcmpError::kReachabilityQuery)) {
       deliveries.push_back(std::move(delivery));
       continue;
     }

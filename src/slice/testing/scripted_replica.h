@@ -59,6 +59,8 @@ class ScriptedReplica : private SliceOutput {
 
   void ReceiveFromVm(const packet::PacketSpec& spec,
                      PacketHeader header = {.vm = kVm, .tenant = kTenant});
+  // From the host of `vm`, for its unnumbered TCP connection from `inside` to kRemote.
+  void ReceiveCloseNotice(VmId vm = kVm, TenantId tenant = kTenant, Endpoint inside = kInside);
   // Removes the reachability queries from `deliveries`, and answers them as the host of kVm does.
   void AnswerReachabilityQueries();
   // Receives a segment that answers the last packet in `egress`.

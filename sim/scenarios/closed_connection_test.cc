@@ -1,4 +1,4 @@
-// The keepalives with which a new owner finds the connections that closed unnoticed.
+// A closed connection loses its session and a live one keeps it, whatever the shards have seen.
 
 #include "sim/dead_sessions.h"
 #include "sim/scenarios/ownership_scenario.h"
@@ -43,7 +43,7 @@ void CloseConnectionsUnnoticed(OwnershipScenario& sim) {
   ASSERT_EQ(sim.traffic().ListDeadFlows().size(), 4);
 }
 
-TEST(KeepaliveTest, ConnectionsThatClosedWithoutABuddyEndAndALiveOneStays) {
+TEST(ClosedConnectionTest, ConnectionsThatClosedWithoutABuddyEndAndALiveOneStays) {
   for (const bool does_agent_restart : {true, false}) {
     OwnershipScenario sim;
     CloseConnectionsUnnoticed(sim);
@@ -55,13 +55,12 @@ TEST(KeepaliveTest, ConnectionsThatClosedWithoutABuddyEndAndALiveOneStays) {
     ExpectDeadSessionsToEnd(sim, 20s);
     sim.RunFor(5min);
     EXPECT_EQ(CountSessions(sim), 1);
-    EXPECT_EQ(sim.cluster().GetCounter(kAllShards, "shard.keepalive_sent"), 4 + 2);
     EXPECT_TRUE(sim.traffic().TakeRawPackets().empty());
     sim.AuditAllFlows();
   }
 }
 
-TEST(KeepaliveTest, OwnerAfterAHandoffContinuesTheProbes) {
+TEST(ClosedConnectionTest, ConnectionsThatClosedWithoutABuddyEndAfterAHandoff) {
   OwnershipScenario sim;
   CloseConnectionsUnnoticed(sim);
   TakeOver(sim);
@@ -70,17 +69,7 @@ TEST(KeepaliveTest, OwnerAfterAHandoffContinuesTheProbes) {
   EXPECT_NE(sim.GetOwner(kSlice), kShardB);
 }
 
-TEST(KeepaliveTest, OwnerAfterAHandoffProbesAHalfClosedConnection) {
-  OwnershipScenario sim;
-  sim.traffic().SendFin(sim.ConnectFlow(sim.MakeFlowSpec()), Side::kVm);
-  sim.RunFor(10s);
-  ASSERT_EQ(sim.cluster().GetCounter(kAllShards, "shard.keepalive_sent"), 1);
-  ASSERT_TRUE(sim.administrator().EvacuateShard(kShardA).ok());
-  sim.RunFor(10s);
-  EXPECT_EQ(sim.cluster().GetCounter(kAllShards, "shard.keepalive_sent"), 2);
-}
-
-TEST(KeepaliveTest, UnansweredSynsEndAfterADelayedTakeover) {
+TEST(ClosedConnectionTest, UnansweredSynsEndAfterADelayedTakeover) {
   OwnershipScenario sim;
   FlowSpec spec = sim.MakeFlowSpec();
   spec.is_server_silent = true;
@@ -104,9 +93,9 @@ TEST(KeepaliveTest, UnansweredSynsEndAfterADelayedTakeover) {
   ExpectDeadSessionsToEnd(sim, 60s);
 }
 
-TEST(KeepaliveTest, PendingConnectOnAnOpenSessionHasItsWholeTimeout) {
+TEST(ClosedConnectionTest, PendingConnectOnAnOpenSessionHasItsWholeTimeout) {
   Options options;
-  options.shard.slice.nat.timeouts.tcp_opening = 5s;  // The delay of the first keepalive.
+  options.shard.slice.nat.timeouts.tcp_opening = 5s;
   OwnershipScenario sim(options);
   FlowSpec spec = sim.MakeFlowSpec();
   spec.inside_port = 40'000;
@@ -115,11 +104,10 @@ TEST(KeepaliveTest, PendingConnectOnAnOpenSessionHasItsWholeTimeout) {
   flow.ExchangePacket(Side::kServer, {.tcp_flags = kRst, .sequence = 77});
   flow.ExchangePacket(Side::kVm, {.tcp_flags = packet::tcp::kSyn, .sequence = 1'000'000});
   sim.RunFor(4985ms);
-  ASSERT_EQ(sim.cluster().GetCounter(kAllShards, "shard.keepalive_sent"), 1);
-  EXPECT_EQ(sim.cluster().ListSessions(kShardA, kSlice).at(0).state, "established");
+  EXPECT_EQ(sim.cluster().ListSessions(kShardA, kSlice).at(0).state, "active");
 }
 
-TEST(KeepaliveTest, ConnectionWhoseSynAckAnEarlierOwnerDeliversAfterAKeepaliveStays) {
+TEST(ClosedConnectionTest, ConnectionWhoseHandshakeOnlyTheHostSawStays) {
   OwnershipScenario sim;
   FlowSpec spec = sim.MakeFlowSpec();
   spec.is_server_silent = true;
@@ -129,7 +117,6 @@ TEST(KeepaliveTest, ConnectionWhoseSynAckAnEarlierOwnerDeliversAfterAKeepaliveSt
   sim.RunFor(400ms);
   sim.network().RemoveRule(rule);
   sim.RunFor(7s);
-  ASSERT_EQ(sim.cluster().GetCounter(kAllShards, "shard.keepalive_sent"), 1);
   // Only the host sees the end of the handshake.
   const Network::RuleId cut = sim.CutLinks({kAllHosts}, {kAllRouters});
   sim.cluster().SendFromVm(flow.vm, packet::BuildPacket({.source = flow.key.inside,
@@ -141,7 +128,7 @@ TEST(KeepaliveTest, ConnectionWhoseSynAckAnEarlierOwnerDeliversAfterAKeepaliveSt
   EXPECT_EQ(CountSessions(sim), 1);
 }
 
-TEST(KeepaliveTest, CloseWhoseFirstFinTheFailedOwnerSawEnds) {
+TEST(ClosedConnectionTest, CloseWhoseFirstFinTheFailedOwnerSawEnds) {
   OwnershipScenario sim;
   const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
   sim.traffic().SendFin(flow, Side::kVm);
@@ -154,7 +141,7 @@ TEST(KeepaliveTest, CloseWhoseFirstFinTheFailedOwnerSawEnds) {
   ExpectDeadSessionsToEnd(sim, 20s);
 }
 
-TEST(KeepaliveTest, ResetAfterLostDataEndsASessionWithoutATakeover) {
+TEST(ClosedConnectionTest, ResetAfterLostDataEndsASessionWithoutATakeover) {
   OwnershipScenario sim;
   const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
   sim.RunFor(100ms);
@@ -169,7 +156,7 @@ TEST(KeepaliveTest, ResetAfterLostDataEndsASessionWithoutATakeover) {
   ExpectDeadSessionsToEnd(sim, 20s);
 }
 
-TEST(KeepaliveTest, ResetAfterUnacknowledgedDataEndsASessionAfterTheClosedTimeout) {
+TEST(ClosedConnectionTest, ResetAfterUnacknowledgedDataEndsASessionAfterTheClosedTimeout) {
   OwnershipScenario sim;
   FlowSpec spec = sim.MakeFlowSpec();
   spec.inside_port = 40'000;
@@ -184,7 +171,7 @@ TEST(KeepaliveTest, ResetAfterUnacknowledgedDataEndsASessionAfterTheClosedTimeou
 }
 
 // A NAT in the VM answers a segment that it finds invalid at that segment's acknowledgment number.
-TEST(KeepaliveTest, ResetBehindTheVmsDataEndsASessionOnlyIfTheServerLacksThatData) {
+TEST(ClosedConnectionTest, ResetBehindTheVmsDataEndsASessionOnlyIfTheServerLacksThatData) {
   for (const bool has_server_data : {true, false}) {
     OwnershipScenario sim;
     FlowSpec spec = sim.MakeFlowSpec();
@@ -199,7 +186,7 @@ TEST(KeepaliveTest, ResetBehindTheVmsDataEndsASessionOnlyIfTheServerLacksThatDat
   }
 }
 
-TEST(KeepaliveTest, ConnectionThatClosedUnnoticedEndsAfterAMove) {
+TEST(ClosedConnectionTest, ConnectionThatClosedUnnoticedEndsAfterAMove) {
   OwnershipScenario sim;
   CloseConnectionsUnnoticed(sim);
   TakeOver(sim);
@@ -209,7 +196,7 @@ TEST(KeepaliveTest, ConnectionThatClosedUnnoticedEndsAfterAMove) {
   sim.AuditAllFlows();
 }
 
-TEST(KeepaliveTest, AnyLaterSegmentCancelsAReportedClose) {
+TEST(ClosedConnectionTest, LaterSegmentsCancelAReset) {
   for (const Side sender : {Side::kVm, Side::kServer}) {
     OwnershipScenario sim;
     FlowSpec spec = sim.MakeFlowSpec();
@@ -218,16 +205,15 @@ TEST(KeepaliveTest, AnyLaterSegmentCancelsAReportedClose) {
     TakeOver(sim);
     DropResetsOfVms(sim);
     flow.ExchangePacket(Side::kVm, {.tcp_flags = kRst, .sequence = 1});
-    sim.RunFor(9s);
+    sim.RunFor(9900ms);
     EXPECT_TRUE(flow.IsTranslated(sender, {.sequence = 1, .ack = 1}));
-    EXPECT_EQ(sim.cluster().ListSessions(kShardB, kSlice).at(0).state, "established");
     flow.ExchangePacket(Side::kVm, {.sequence = 1, .ack = 1});
     sim.RunFor(3min);
     EXPECT_TRUE(flow.IsTranslated(Side::kServer, {.sequence = 1, .ack = 1}));
   }
 }
 
-TEST(KeepaliveTest, StaleSynAndAckDoNotKeepAClosedConnection) {
+TEST(ClosedConnectionTest, StaleSynAndAckDoNotKeepAClosedConnection) {
   OwnershipScenario sim;
   const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
   sim.traffic().CloseFlow(flow, Side::kServer);
@@ -243,7 +229,7 @@ TEST(KeepaliveTest, StaleSynAndAckDoNotKeepAClosedConnection) {
   ExpectDeadSessionsToEnd(sim, 20s);
 }
 
-TEST(KeepaliveTest, ResetThatPassesTheBuddyEndsTheSessionAndReachesNoServer) {
+TEST(ClosedConnectionTest, ResetThatPassesTheBuddyEndsTheSessionAndReachesNoServer) {
   OwnershipScenario sim;
   const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
   sim.HoldStoreWrites(kShardA);
@@ -251,31 +237,12 @@ TEST(KeepaliveTest, ResetThatPassesTheBuddyEndsTheSessionAndReachesNoServer) {
   sim.traffic().ResetFlow(flow, Side::kServer);
   sim.RunFor(16s);
   EXPECT_EQ(sim.GetOwner(sim.kSlice), kShardA);
-  EXPECT_EQ(sim.cluster().GetCounter(kAllShards, "shard.keepalive_sent"), 1);
   EXPECT_TRUE(sim.traffic().TakeRawPackets().empty());
   EXPECT_TRUE(sim.cluster().ListSessions(kShardA, sim.kSlice).empty());
 }
 
-TEST(KeepaliveTest, AckOfADelayedSegmentAfterALostKeepaliveRefreshesTheSession) {
-  Options options;
-  options.shard.slice.nat.first_probe_delay = 200ms;
-  options.shard.slice.nat.timeouts.tcp_established = 20s;
-  OwnershipScenario sim(options);
-  FlowSpec spec = sim.MakeFlowSpec();
-  spec.inside_port = 40'000;
-  RawFlow flow(sim, spec);
-  constexpr uint8_t kSynAck = packet::tcp::kSyn | packet::tcp::kAck;
-  flow.SendPacket(Side::kServer, flow.BuildPacket(Side::kServer, {.tcp_flags = kSynAck, .ack = 1}));
-  sim.RunFor(800ms);
-  flow.SendPacket(
-      Side::kVm,
-      flow.BuildPacket(Side::kVm, {.tcp_flags = packet::tcp::kAck, .sequence = 1, .ack = 1}));
-  sim.RunFor(19'900ms);
-  EXPECT_EQ(CountSessions(sim), 1);
-}
-
 // A packet during the swap leaves a checkpoint that the previous owner must send after it.
-TEST(KeepaliveTest, HandoffUnderTrafficSendsNoneAndDelaysNoExpiry) {
+TEST(ClosedConnectionTest, HandoffUnderTrafficDelaysNoExpiry) {
   Options options;
   options.shard.slice.nat.timeouts.udp = 8s;
   OwnershipScenario sim(options);
@@ -290,16 +257,70 @@ TEST(KeepaliveTest, HandoffUnderTrafficSendsNoneAndDelaysNoExpiry) {
   sim.RunFor(idle.expiry_time + 500ms - sim.now());
   EXPECT_EQ(sim.GetOwner(kSlice), kShardB);
   EXPECT_EQ(CountSessions(sim), 2);
-  EXPECT_EQ(sim.cluster().GetCounter(kAllShards, "shard.keepalive_sent"), 0);
 }
 
-TEST(KeepaliveTest, HandoffAloneSendsNone) {
+TEST(ClosedConnectionTest, CloseJustBeforeTheDeposedOwnersLeaseEndsIsNoticed) {
+  Options options;
+  nat::Settings& nat = options.shard.slice.nat;
+  OwnershipScenario sim(options);
+  FlowSpec spec = sim.MakeFlowSpec();
+  spec.inside_port = 40'000;
+  RawFlow flow(sim, spec);
+  sim.cluster().CrashNode(kShardA);
+  sim.RunFor(options.shard.replication.lease - 1s);
+  DropResetsOfVms(sim);
+  flow.ExchangePacket(
+      Side::kVm, {.tcp_flags = packet::tcp::kRst | packet::tcp::kAck, .sequence = 1, .ack = 1});
+  sim.RunFor(nat.timeouts.tcp_closed + 5s);
+  EXPECT_TRUE(sim.cluster().ListSessions(kShardB, kSlice).empty());
+}
+
+// The RST follows unacknowledged data.
+size_t CountSessionsAfterDelayedReset(bool has_handoff) {
+  Options options;
+  options.shard.slice.nat.timeouts.tcp_closed = 400ms;
+  OwnershipScenario sim(options);
+  sim.RunFor(options.shard.replication.lease);
+  FlowSpec spec = sim.MakeFlowSpec();
+  spec.inside_port = 40'000;
+  RawFlow flow(sim, spec);
+  EXPECT_TRUE(flow.IsTranslated(Side::kServer, {.sequence = 1, .ack = 1, .payload = "x"}));
+  const Network::RuleId delay =
+      sim.network().ImpairMessages({{kShardA}, {kAllHosts}}, {.delay = 500ms});
+  flow.ExchangePacket(Side::kServer, {.tcp_flags = packet::tcp::kRst, .sequence = 2});
+  sim.network().RemoveRule(delay);
+  sim.RunFor(1s);
+  if (has_handoff) {
+    EXPECT_TRUE(sim.administrator().EvacuateShard(kShardA).ok());
+  }
+  sim.RunFor(30s);
+  return sim.cluster().ListSessions(sim.GetOwner(kSlice), kSlice).size();
+}
+
+TEST(ClosedConnectionTest, DelayedResetEndsItsSessionAfterAHandoff) {
+  EXPECT_EQ(CountSessionsAfterDelayedReset(/*has_handoff=*/false), 0);
+  EXPECT_EQ(CountSessionsAfterDelayedReset(/*has_handoff=*/true), 0);
+}
+
+// The VM's last ACK crosses two segments, and a RST follows them before the VM sends another ACK.
+size_t CountSessionsAfterCrossedAck(bool is_reordered) {
   OwnershipScenario sim;
-  sim.ConnectFlows(5);
-  ASSERT_TRUE(sim.administrator().EvacuateShard(kShardA).ok());
-  sim.RunFor(20s);
-  EXPECT_EQ(sim.GetOwner(kSlice), kShardB);
-  EXPECT_EQ(sim.cluster().GetCounter(kAllShards, "shard.keepalive_sent"), 0);
+  FlowSpec spec = sim.MakeFlowSpec();
+  spec.inside_port = 40'000;
+  RawFlow flow(sim, spec);
+  for (const uint32_t sequence : {is_reordered ? 2U : 1U, is_reordered ? 1U : 2U}) {
+    EXPECT_TRUE(flow.IsTranslated(Side::kServer, {.sequence = sequence, .ack = 1, .payload = "x"}));
+  }
+  EXPECT_TRUE(flow.IsTranslated(Side::kVm, {.sequence = 1, .ack = 1}));
+  EXPECT_TRUE(flow.IsTranslated(Side::kServer, {.tcp_flags = packet::tcp::kRst, .sequence = 3}));
+  const nat::Settings& nat = sim.cluster().options().shard.slice.nat;
+  sim.RunFor(nat.timeouts.tcp_closed + 5s);
+  return sim.cluster().ListSessions(kShardA, kSlice).size();
+}
+
+TEST(ClosedConnectionTest, ResetAfterReorderedDataAndACrossedAckEndsItsSession) {
+  EXPECT_EQ(CountSessionsAfterCrossedAck(/*is_reordered=*/false), 0);
+  EXPECT_EQ(CountSessionsAfterCrossedAck(/*is_reordered=*/true), 0);
 }
 
 }  // namespace

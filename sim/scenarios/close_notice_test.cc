@@ -1,0 +1,153 @@
+// Hosts' close notices on their way to a session, and their effect on tenants' caps.
+
+#include "sim/scenarios/ownership_scenario.h"
+#include "sim/scenarios/raw_flow.h"
+
+namespace shardnat::sim {
+namespace {
+
+using packet::Protocol;
+
+constexpr SliceId kSlice = OwnershipScenario::kSlice;
+constexpr Duration kClosedTimeout = nat::IdleTimeouts().tcp_closed;
+
+size_t CountAllSessions(Scenario& sim) {
+  size_t count = 0;
+  for (const auto& [id, record] : sim.store().state()->slices) {
+    count += sim.cluster().FindSlice(sim.GetOwner(id), id)->GetSessionCount();
+  }
+  return count;
+}
+
+bool HasMessageType(const Message& message, tunnel::MessageType type) {
+  const auto header = tunnel::ReadHeader<tunnel::AttachedHeader>(message.datagram);
+  return header &&
+         (header->hop.type == tunnel::Type::kHostMessage ||
+          header->hop.type == tunnel::Type::kShardMessage) &&
+         header->stamp.message_type == type;
+}
+
+Selector SelectMessages(tunnel::MessageType type) {
+  return {.filter = [type](const Message& message) { return HasMessageType(message, type); }};
+}
+
+TEST(CloseNoticeTest, TakeoverSendsHostsNoPacketAboutIdleConnections) {
+  OwnershipScenario sim;
+  sim.ConnectFlows(1000);
+  sim.RunFor(1s);
+  const Network::RuleId rule = sim.network().ImpairMessages(
+      {.to = {kAllHosts},
+       .filter =
+           [](const Message& message) {
+             return ContainsFrame(message.datagram, FrameType::kDelivery);
+           }},
+      {});
+  sim.cluster().CrashNode(kShardA);
+  sim.RunFor(3min);
+  EXPECT_EQ(sim.network().GetMatchCount(rule), 0);
+  sim.AuditAllFlows();
+}
+
+TEST(CloseNoticeTest, CrashRefusesNoQueryOfATenantAtTwoThirdsOfItsCap) {
+  for (const Node shard : {kShardA, kShardB}) {
+    OwnershipScenario sim;
+    FlowSpec spec = sim.MakeFlowSpec(Protocol::kUdp);
+    spec.remote.port = packet::udp::kDnsPort;
+    sim.administrator().SetTenantSettings(spec.vm.tenant, {.session_cap = 150});
+    const packet::PacketSpec message{.payload = std::string(12, 'x')};
+    for (spec.inside_port = 1000; spec.inside_port < 1400; ++spec.inside_port) {
+      if (spec.inside_port == 1130) {
+        sim.cluster().CrashNode(shard);
+        sim.RunFor(300ms);
+      }
+      RawFlow flow(sim, spec, message);
+      ASSERT_TRUE(flow.IsTranslated(Side::kServer, message)) << spec.inside_port;
+      sim.RunFor(80ms);
+    }
+    EXPECT_EQ(sim.cluster().GetCounter(kAllShards, "shard.refused.session_cap"), 0);
+  }
+}
+
+TEST(CloseNoticeTest, HalfClosedConnectionEndsOnlyUnderItsTenantsTimeout) {
+  OwnershipScenario sim;
+  sim.administrator().SetTenantSettings(TenantId{2}, {.tcp_half_closed_timeout = 20s});
+  sim.RunFor(10s);
+  const Flow& kept = sim.ConnectFlow({sim.GetVm(1)});
+  const Flow& open = sim.ConnectFlow({sim.GetVm(2)});
+  sim.traffic().SendFin(kept, Side::kVm);
+  for (const Side side : {Side::kVm, Side::kServer}) {
+    const Flow& flow = sim.ConnectFlow({sim.GetVm(2)});
+    sim.traffic().SendFin(flow, side);
+    sim.traffic().AbandonFlow(flow);
+  }
+  sim.RunFor(19'900ms);
+  EXPECT_EQ(CountAllSessions(sim), 4);
+  sim.RunFor(1s);
+  EXPECT_EQ(CountAllSessions(sim), 2);
+  sim.RunFor(5min);
+  EXPECT_TRUE(sim.AuditFlow(kept));
+  EXPECT_TRUE(sim.AuditFlow(open));
+}
+
+TEST(CloseNoticeTest, ReachesSessionsOnAPreviousHolderAndOnItsReferralsTargets) {
+  Options options;
+  SetPortCount(options, 16);
+  OwnershipScenario sim(options);
+  for (int count = 0; count < 30; ++count)
+    ASSERT_TRUE(sim.ConnectFlow(sim.MakeFlowSpec()).is_established);
+  ASSERT_GT(sim.cluster().GetCounter(kAllShards, "shard.flow_referred"), 0);
+  // A packet from the VM would get its host a redirect.
+  for (const Flow& flow : sim.traffic().flows()) sim.traffic().ResetFlow(flow, Side::kServer);
+  ASSERT_TRUE(sim.administrator().DrainShard(kShardA).ok());
+  sim.RunFor(kClosedTimeout + 1s);
+  EXPECT_EQ(CountAllSessions(sim), 0);
+}
+
+TEST(CloseNoticeTest, IsRepeatedUntilItsAckAndNoLonger) {
+  for (const auto type : {tunnel::MessageType::kCloseNotices, tunnel::MessageType::kCloseAcks}) {
+    OwnershipScenario sim;
+    sim.traffic().CloseFlow(sim.ConnectFlow(sim.MakeFlowSpec()), Side::kVm);
+    sim.network().DropMessages(SelectMessages(type));
+    sim.RunFor(kClosedTimeout + 20s);
+    EXPECT_EQ(CountAllSessions(sim), type == tunnel::MessageType::kCloseNotices ? 1 : 0);
+    sim.network().RemoveAllRules();
+    sim.RunFor(5s);
+    EXPECT_EQ(CountAllSessions(sim), 0);
+    const Network::RuleId rule =
+        sim.network().DropMessages(SelectMessages(tunnel::MessageType::kCloseNotices));
+    sim.RunFor(20s);
+    EXPECT_EQ(sim.network().GetMatchCount(rule), 0);
+  }
+}
+
+TEST(CloseNoticeTest, LateNoticeEndsNoLaterConnectionOrQuery) {
+  for (const Protocol protocol : {Protocol::kTcp, Protocol::kUdp}) {
+    for (const bool has_crash : {false, true}) {
+      OwnershipScenario sim;
+      FlowSpec spec = sim.MakeFlowSpec(protocol);
+      spec.inside_port = 40'000;
+      spec.remote.port = packet::udp::kDnsPort;
+      const packet::PacketSpec first_packet{.tcp_flags = packet::tcp::kSyn,
+                                            .payload = protocol == Protocol::kUdp ? "id" : ""};
+      RawFlow(sim, spec, first_packet)
+          .ExchangePacket(
+              Side::kServer,
+              {.tcp_flags = packet::tcp::kRst, .sequence = 1, .payload = first_packet.payload});
+      Selector notices = SelectMessages(tunnel::MessageType::kCloseNotices);
+      notices.from = {kAllHosts};
+      const Network::RuleId rule = sim.network().HoldMessages(notices);
+      ASSERT_TRUE(sim.WaitForMatch(rule, kClosedTimeout + 1s));
+
+      RawFlow next_flow(sim, spec, first_packet);
+      if (has_crash) sim.cluster().CrashNode(kShardA);
+      sim.RunFor(300ms);
+      sim.network().RemoveRule(rule);
+      sim.RunFor(30s);
+      sim.traffic().TakeRawPackets();
+      EXPECT_TRUE(next_flow.IsTranslated(Side::kServer, {.sequence = 1, .ack = 1}));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace shardnat::sim

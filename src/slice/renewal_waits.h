@@ -1,0 +1,40 @@
+#pragma once
+
+#include <deque>
+
+#include "slice/admission.h"
+#include "slice/wait_queues.h"
+
+namespace shardnat::slice {
+
+// The packets that renew overdue sessions, and wait until the buddy knows that. See nat::IdleState.
+class RenewalWaits {
+ public:
+  RenewalWaits(SliceContext& context, ReplicatedTable& table, replication::Log& log,
+               WaitQueues& queues, PacketProcessor& processor)
+      : context_(context), table_(table), log_(log), queues_(queues), processor_(processor) {}
+
+  void QueueForRenewal(Time now, const TransitPacket& packet, nat::Session& session);
+  void EndCommittedWaits(Time now, replication::LogIndex commit_index);
+  void EndConfirmedWaits(Time now);
+
+ private:
+  // The queue `key` waits for the commit of `log_index`, or for a confirmation of the epoch that is
+  // no older than `min_confirmation_time`.
+  struct Wait {
+    QueueKey key;
+    replication::LogIndex log_index;
+    Time min_confirmation_time;
+  };
+
+  void EndFrontWait(Time now);
+
+  SliceContext& context_;
+  ReplicatedTable& table_;
+  replication::Log& log_;
+  WaitQueues& queues_;
+  PacketProcessor& processor_;
+  std::deque<Wait> waits_;
+};
+
+}  // namespace shardnat::slice
