@@ -84,6 +84,33 @@ def check_optional_privileges(machines):
                                   "--max-time 30")
 
 
+def check_api_attaches_to_registered_host(machines):
+    operator, host = machines["operator"], machines["host-0"]
+    operator.run_script("""cd /etc/shardnat
+        openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -subj /CN=api \\
+          -CA admin-ca.crt -CAkey admin-ca.key -addext basicConstraints=CA:FALSE \\
+          -addext subjectAltName=IP:10.1.0.5 -keyout api.key -out api.crt
+        shardnat api token create scheduler scheduler.token --scope vms:write
+        shardnat api token create host-0 api.token --host host-0 --address 10.1.0.40
+        sed --in-place '/^id = "host-0"/,$d' operator.toml
+        sed --in-place '$d' operator.toml
+        cp /usr/share/shardnat/examples/api.toml .
+        chown --recursive shardnat .
+        systemctl enable --now shardnat-api""")
+    for name in ("api.token", "admin-ca.crt"):
+        shutil.copy(operator.root / "etc/shardnat" / name, host.root / "etc/shardnat")
+    host.run_script("""cd /etc/shardnat
+        chown --reference host.key api.token admin-ca.crt
+        sed --in-place '/^# \\[api]/,/^$/s/^# //' host.toml
+        systemctl restart shardnat-host""")
+    operator.run_script("""cd /etc/shardnat
+        curl --fail --cacert admin-ca.crt --oauth2-bearer "$(cat scheduler.token)" \\
+          --retry 20 --retry-delay 1 --retry-all-errors -X PUT https://10.1.0.5:7390/v1/vms/3 \\
+          -d '{"tenant": 3, "address": "10.0.0.3", "host": "host-0", "device": "nat-vm3"}'
+        grep '"status":201' /var/log/shardnat-api/audit.jsonl""")
+    host.run_script("ip link show nat-vm3")
+
+
 def check_stalled_router_is_restarted(machines):
     get_process_id = "systemctl show --value --property MainPID shardnat-router"
     machines["router-0"].run_script(f"""process_id=$({get_process_id})
@@ -166,3 +193,4 @@ def test_guide_gives_cluster_that_carries_download_through_rolling_restart(clean
     assert compute_checksum(tmp_path / "copy") == checksum
 
     check_optional_privileges(machines)
+    check_api_attaches_to_registered_host(machines)
