@@ -3,8 +3,6 @@
 import re
 import socket
 
-import pytest
-
 from harness.admin import read_admin_token, send_admin_request
 from harness.cluster import SERVER_ADDRESS, run_command
 from harness.dashboard import open_page
