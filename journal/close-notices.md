@@ -62,3 +62,7 @@ They were first a message of their own before each answer to a hello. In the ans
 
 An unanswered connect now has the established timeout on the shard, so it stays that long if its host dies, as that host's open connections do.
 A closed connection keeps its session while its host reaches no router.
+
+A notice about a flow that has not closed (an unanswered connect, an answered DNS query, a half-closed
+connection) waits for the timeout plus `failover.max_packet_age`. Without that, a reply that the gateway
+had translated just before the timeout crossed the notice, and its flow lost the session (seeds 3232 and 3312).

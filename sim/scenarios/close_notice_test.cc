@@ -82,7 +82,7 @@ TEST(CloseNoticeTest, HalfClosedConnectionEndsOnlyUnderItsTenantsTimeout) {
   }
   sim.RunFor(19'900ms);
   EXPECT_EQ(CountAllSessions(sim), 4);
-  sim.RunFor(1s);
+  sim.RunFor(1500ms);
   EXPECT_EQ(CountAllSessions(sim), 2);
   sim.RunFor(5min);
   EXPECT_TRUE(sim.AuditFlow(kept));
@@ -120,6 +120,24 @@ TEST(CloseNoticeTest, IsRepeatedUntilItsAckAndNoLonger) {
   }
 }
 
+TEST(CloseNoticeTest, ReplyInTransitAtTheTimeoutKeepsItsSession) {
+  OwnershipScenario sim;
+  FlowSpec spec = sim.MakeFlowSpec(Protocol::kUdp);
+  spec.inside_port = 40'000;
+  spec.remote.port = packet::udp::kDnsPort;
+  const packet::PacketSpec message{.payload = "id"};
+  RawFlow flow(sim, spec, message);
+  ASSERT_TRUE(flow.IsTranslated(Side::kServer, message));
+  sim.RunFor(nat::IdleTimeouts().answered_dns - 50ms);
+  const Network::RuleId rule =
+      sim.network().ImpairMessages({{kShardA}, {kAllHosts}}, {.delay = 700ms});
+  flow.ExchangePacket(Side::kServer, message);
+  sim.network().RemoveRule(rule);
+  sim.RunFor(5s);
+  ASSERT_EQ(sim.traffic().TakeRawPackets().size(), 1);
+  EXPECT_TRUE(flow.IsTranslated(Side::kServer, message));
+}
+
 TEST(CloseNoticeTest, LateNoticeEndsNoLaterConnectionOrQuery) {
   for (const Protocol protocol : {Protocol::kTcp, Protocol::kUdp}) {
     for (const bool has_crash : {false, true}) {
@@ -136,7 +154,7 @@ TEST(CloseNoticeTest, LateNoticeEndsNoLaterConnectionOrQuery) {
       Selector notices = SelectMessages(tunnel::MessageType::kCloseNotices);
       notices.from = {kAllHosts};
       const Network::RuleId rule = sim.network().HoldMessages(notices);
-      ASSERT_TRUE(sim.WaitForMatch(rule, kClosedTimeout + 1s));
+      ASSERT_TRUE(sim.WaitForMatch(rule, kClosedTimeout + 2s));
 
       RawFlow next_flow(sim, spec, first_packet);
       if (has_crash) sim.cluster().CrashNode(kShardA);

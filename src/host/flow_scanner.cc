@@ -123,8 +123,12 @@ std::optional<Time> FlowScanner::CheckEntry(Time now, FlowIndex index) {
   if (timeout == 0s) return expiry_time;
   // A finished flow expects no packet, and a connect's next SYN can open another session.
   const Time timeout_start = phase == FlowPhase::kHalfClosed ? idle_start : packet_time;
+  // A reply that has reached the gateway within the timeout may still be on its way here.
+  const Duration delay = phase == FlowPhase::kClosed
+                             ? std::max({timeout, max_packet_age_, kMaxAckDelay})
+                             : timeout + max_packet_age_;
   const Time notice_time =
-      std::max(suspension_end_, timeout_start + std::max({timeout, max_packet_age_, kMaxAckDelay}));
+      std::max(timeout_start + delay, absence_end_ + std::min({absence_, delay, kMaxSuspension}));
   if (now < notice_time) return std::min(notice_time, expiry_time);
   const int doubling_count = std::min<int>(entry.notice_count, kMaxRetryDoublingCount);
   QueueNotice(index);
@@ -147,7 +151,9 @@ void FlowScanner::SuspendNoticesAfterAbsence(Time now) {
       std::exchange(flows_.table().header().last_scan_time, ToCoarseTime(now));
   const Duration absence = now - ToTime(last_time);
   if (last_time != 0 && absence > max_packet_age_ && absence > 2 * kPassInterval) {
-    suspension_end_ = std::max(suspension_end_, now + std::min(absence, kMaxSuspension));
+    // A short absence must not end the suspension that follows a long one.
+    absence_ = std::max(absence, absence_end_ + absence_ - now);
+    absence_end_ = now;
   }
 }
 

@@ -56,7 +56,8 @@ class FlowScanner {
   Time next_step_time_ = Time::min();
   bool is_full_pass_ = false;  // It ignores the entries' check times.
   bool is_full_pass_due_ = false;
-  Time suspension_end_ = Time::min();
+  Time absence_end_{};
+  Duration absence_{};
   std::map<std::pair<VmId, SliceId>, std::vector<tunnel::CloseNotice>> notices_;  // Of one step.
   size_t notice_count_ = 0;
 };

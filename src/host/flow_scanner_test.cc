@@ -20,6 +20,7 @@ constexpr tunnel::FlowTimeouts kTimeouts{.tcp_opening_ms = 60'000,
                                          .udp_ms = 300'000,
                                          .icmp_ms = 30'000,
                                          .outage_extension_ms = 60'000};
+constexpr Duration kMaxPacketAge = 900ms;
 constexpr Duration kMaxLateness = 300ms;
 
 class FlowScannerTest : public testing::Test, FlowScanner::Delegate {
@@ -28,7 +29,7 @@ class FlowScannerTest : public testing::Test, FlowScanner::Delegate {
 
   void StartAgent() {
     flows_.emplace(memory_, 1'000'000, 1);
-    scanner_.emplace(*flows_, outages_, 900ms, static_cast<FlowScanner::Delegate&>(*this));
+    scanner_.emplace(*flows_, outages_, kMaxPacketAge, static_cast<FlowScanner::Delegate&>(*this));
     scanner_->SetTimeouts(attachment_, kTimeouts);
   }
   FlowId MakeId(Protocol protocol, uint16_t remote_port) const {
@@ -126,7 +127,7 @@ TEST_F(FlowScannerTest, SynAfterTheNoticeOfItsAbandonedConnectHasANewNumber) {
   SendSyn();
   RunFor(30s);
   SendSyn();
-  const CloseNotice notice = ExpectNoticeAfter(60s);
+  const CloseNotice notice = ExpectNoticeAfter(60s + kMaxPacketAge);
   const tunnel::PacketMarks marks = SendSyn();
   EXPECT_GT(marks.connection_number, notice.connection_number);
   EXPECT_FALSE(marks.is_previous_closed);
@@ -152,7 +153,7 @@ TEST_F(FlowScannerTest, HalfClosedTimeoutAppliesToExistingConnectionsOnceItIsSet
   tunnel::FlowTimeouts timeouts = kTimeouts;
   timeouts.tcp_half_closed_ms = 120'000;
   scanner_->SetTimeouts(attachment_, timeouts);
-  ExpectNoticeAfter(20s);
+  ExpectNoticeAfter(20s + kMaxPacketAge);
 }
 
 TEST_F(FlowScannerTest, NoticeWaitsUntilNoSynCanBeInFlight) {
@@ -169,7 +170,7 @@ TEST_F(FlowScannerTest, DnsFlowEndsOnlyOnceEveryQueryHasItsResponse) {
   for (const uint16_t id : {1, 1, 3}) DeliverResponse(id);
   EXPECT_TRUE(RunFor(20s).empty());
   DeliverResponse(2);
-  EXPECT_EQ(ExpectNoticeAfter(5s).connection_number, marks.connection_number);
+  EXPECT_EQ(ExpectNoticeAfter(5s + kMaxPacketAge).connection_number, marks.connection_number);
   EXPECT_GT(SendQuery(1).connection_number, marks.connection_number);
   EXPECT_TRUE(RunFor(20s).empty());
 }
@@ -197,8 +198,8 @@ TEST_F(FlowScannerTest, OnlyTheNextHostSendsTheNoticesOfAMovedVm) {
   FlowImporter importer(*flows_);
   importer.StartImport(now_, attachment_);
   importer.ImportFlows(now_, attachment_, ExportFlows(*flows_, previous, /*has_ended=*/true));
-  scanner_->HandleAck(attachment_, ExpectNoticeAfter(5s));
-  const CloseNotice notice = ExpectNoticeAfter(5s - kMaxLateness);
+  scanner_->HandleAck(attachment_, ExpectNoticeAfter(5s + kMaxPacketAge));
+  const CloseNotice notice = ExpectNoticeAfter(5s - kMaxPacketAge - kMaxLateness);
   EXPECT_EQ(notice.connection_number, marks.connection_number);
   scanner_->HandleAck(attachment_, notice);
   EXPECT_GT(SendSyn().connection_number, notice.connection_number);
