@@ -40,6 +40,7 @@ ShardKernel::ShardKernel(const Options& options, Incarnation incarnation, Random
 
 bool ShardKernel::TakeDatagram(Endpoint source, Endpoint destination, Network::Buffer& datagram) {
   const Time now = first_worker_.ReadClock();
+  if (first_worker_.core() == nullptr) tables_.shard().exit_marker[0] = fastpath::kProcessExitFlag;
   const fastpath::Verdict verdict = program_.ProcessDatagram(now, datagram);
   KernelQueue<Record>& queue = queues_.at(verdict.worker_index);
   const Bytes bytes = datagram;

@@ -66,7 +66,7 @@ class ShardFailureTest : public testing::TestWithParam<Failure> {
     sim_.RunFor(kMaxConnectDelay);
     // The fast path of a paused process answers probes for the heartbeat timeout.
     const Duration detection_delay =
-        GetParam() != Failure::kMachineLoss
+        GetParam() == Failure::kProcessPause
             ? sim_.cluster().options().shard.link.shard_heartbeat.GetTimeout()
             : 0s;
     const int lost_syn_count = sim_.traffic().CountPacketsLostAtFailures();

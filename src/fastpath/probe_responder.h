@@ -32,7 +32,9 @@ Counter AnswerProbe(Memory& memory, ShardEntry& shard, uint64_t now_ns, uint8_t*
     heartbeat_end_ns = std::min(heartbeat_end_ns, tunnel::LoadShared(worker.heartbeat_end_ns));
     finished_time_ns = std::min(finished_time_ns, tunnel::LoadShared(worker.finished_time_ns));
   }
-  const bool has_stopped_worker = now_ns >= heartbeat_end_ns;
+  const bool has_stopped_worker =
+      now_ns >= heartbeat_end_ns ||
+      (tunnel::LoadShared(shard.exit_marker[0]) & kProcessExitFlag) != 0;
   const uint64_t lag_us =
       std::min<uint64_t>((now_ns - finished_time_ns + 999) / 1000, Probe::kStoppedWorkerFlag - 1);
 

@@ -61,6 +61,7 @@ absl::Status ShardFastPath::LoadProgram(const config::ShardConfig& config) {
 
 absl::Status ShardFastPath::Start(Incarnation incarnation) {
   tables_.shard().settings.incarnation_low_bits = static_cast<uint32_t>(incarnation);
+  exit_marker_.emplace(tables_.shard().exit_marker);
   return attachment_->Attach();
 }
 

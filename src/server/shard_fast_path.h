@@ -9,6 +9,7 @@
 #include "config/shard_config.h"
 #include "fastpath/kernel/kernel_fast_path.h"
 #include "io/raw_ip_socket.h"
+#include "os/exit_marker.h"
 #include "server/uplink_filter.h"
 #include "server/worker.h"
 #include "shard/shard_worker.h"
@@ -21,7 +22,7 @@ class ShardFastPath {
   // Leaves the interface alone, so that a previous process's program keeps translating.
   static absl::StatusOr<std::unique_ptr<ShardFastPath>> Load(const config::ShardConfig& config);
 
-  // Replaces the interfaces' program.
+  // Replaces the interfaces' program. Call it on the thread that will destroy the object.
   absl::Status Start(Incarnation incarnation);
   shard::DataPathServices GetServices(int worker_index) {
     // Until a host has a next hop, all its deliveries need room in the worker's queue.
@@ -57,6 +58,7 @@ class ShardFastPath {
   std::unique_ptr<bpf::Attachment> attachment_;
   std::optional<bpf::NextHopTable> next_hops_;
   fastpath::TableSet tables_;
+  std::optional<os::ExitMarker> exit_marker_;
   std::deque<io::RawIpSocket> uplinks_;
 };
 
