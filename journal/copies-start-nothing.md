@@ -36,3 +36,8 @@ had failed or was cut off. It first required a copy on the network in both cases
 
 One seed of 1,500 delivered a refused ping. The network held its copy twice, for 1.2 s in all, which is no part of its age, and a later ping had opened the session meanwhile. No margin is safe against an unbounded delay, and
 a larger one loses the copies of more live flows. The checker already excused a packet that the network had delayed until it looked new. For such a copy, that now takes 50 ms.
+
+## A killed process
+
+XDP reported a stopped worker only after its heartbeat of 60 ms, and the first packets of that time were lost. The process now holds a robust mutex in the fast path's tables, which the kernel marks
+before it frees the process's memory. A closed socket would come after that. A pause has no such signal, and still costs the 60 ms.

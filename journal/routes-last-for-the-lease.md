@@ -24,6 +24,11 @@ A stopped worker cannot withdraw a removed slice, and a router does not read etc
 The watchdog adds a constant to each metric, which keeps their order. After a crash it stays until the lease has ended, or until no demoted route is left, so it never touches the routes of the next process.
 It does not learn of a slice's removal, so a dead replica's routes can outlast a forced removal by the rest of the lease.
 
+## Relayed hosts
+
+Two workers handled each reply to a host that is reached through another shard. Now the VM's entry names the relay, and the relay's XDP program checks the MAC and forwards the delivery.
+Fragments and ICMP still go to the relay's worker, because XDP derives the outer checksum from a whole TCP packet's. A change of the relay takes up to one scan of the entries, 100 ms.
+
 ## Wrong guess
 
 The first end-to-end test stopped the shards 1.6 s after their start, and lost every reply. XDP had no next hop for the host yet, so deliveries still needed the worker.

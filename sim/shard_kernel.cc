@@ -49,7 +49,8 @@ bool ShardKernel::TakeDatagram(Endpoint source, Endpoint destination, Network::B
       uplink_.WritePacket(bytes.subspan(sizeof(tunnel::AttachedHeader), verdict.packet_size));
       break;
     case Counter::kInboundTranslated:
-      SendDelivery(verdict, bytes.subspan(sizeof(tunnel::HopHeader), verdict.packet_size));
+    case Counter::kDeliveryRelayed:
+      SendDelivery(verdict, bytes.subspan(verdict.GetPacketOffset(), verdict.packet_size));
       break;
     case Counter::kProbeAnswered:
       network_.SendDatagram(first_worker_.node(), destination, source,
@@ -102,7 +103,7 @@ void ShardKernel::SendDelivery(const fastpath::Verdict& verdict, Bytes packet) {
   network_.SendDatagram(
       first_worker_.node(),
       GetWorkerEndpoint(first_worker_.base_endpoint(), verdict.worker_index, SocketIndex::kPrimary),
-      verdict.delivery.attachment.GetHostEndpoint(), datagram);
+      verdict.delivery_destination, datagram);
 }
 
 void ShardKernel::PassRecords(Worker& worker, Time now, std::span<const Record> records) {

@@ -227,6 +227,15 @@ TEST_P(OutputPathTest, SingleSilentHostIsReachedThroughAnotherShard) {
                   .silent_hosts.empty());
 }
 
+TEST_P(OutputPathTest, RepliesToARelayedHostNeedNoWorker) {
+  CutFrom(kShard, Node::Host(0));
+  MeasureOutage(2s);
+  for (int shard = 0; shard < sim_.cluster().options().shard_count; ++shard) {
+    sim_.cluster().KillProcess(Node::Shard(shard));
+  }
+  EXPECT_EQ(MeasureOutage(2s, {Side::kServer}), 0s);
+}
+
 TEST_P(OutputPathTest, FailedRelayIsReplaced) {
   CutFrom(kShard, Node::Host(0));
   MeasureOutage(1s);

@@ -72,6 +72,11 @@ class Frame {
     return CallHelper<BPF_FUNC_xdp_adjust_head>(context_, offset) == 0;
   }
 
+  bool Resize(int64_t size) {
+    const int64_t change = size - static_cast<int64_t>(GetSize());
+    return CallHelper<BPF_FUNC_xdp_adjust_tail>(context_, change) == 0;
+  }
+
   // Copies `size` bytes from `offset`. Returns false unless `size` is from 1 to kCapacity.
   template <uint64_t kCapacity>
   bool CopyBytes(uint64_t offset, uint64_t size, uint8_t* destination) const {

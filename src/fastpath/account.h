@@ -15,7 +15,7 @@ namespace shardnat::fastpath {
 // any other class, so each of those has one bucket in all, of which one sender gets at most half.
 enum class TrafficClass : uint32_t {
   kTenantPacket,
-  kRelayedReply,    // By tenant. See VmEntry::is_relayed.
+  kRelayedReply,    // By tenant. What RelayDelivery() does not take.
   kUnknownReply,    // By source address. It has no ports, as a fragment.
   kUnmatchedReply,  // By source address, while the fast path may lack a session.
   kHostMessage,     // By host.

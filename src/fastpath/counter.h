@@ -11,6 +11,7 @@ enum class Counter : uint8_t {
   kInboundTranslated,
   kOutboundSentByWorker,  // These two were translated, but XDP could not send them.
   kInboundSentByWorker,
+  kDeliveryRelayed,
   kPassedToWorker,
   kRefusedWithoutCredit,
   kPassedToKernel,

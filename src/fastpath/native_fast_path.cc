@@ -1,5 +1,6 @@
 #include "fastpath/native_fast_path.h"
 
+#include "fastpath/delivery_relay.h"
 #include "fastpath/probe_responder.h"
 #include "fastpath/translator.h"
 
@@ -16,6 +17,10 @@ Verdict NativeFastPath::ProcessDatagram(Time now, MutableBytes datagram, bool is
   if (verdict.is_probe) {
     verdict.outcome = AnswerProbe(*this, tables_.shard(), ToNanoseconds(now), datagram.data(),
                                   datagram.data() + datagram.size());
+  }
+  if (verdict.is_relayed) {
+    verdict.outcome =
+        RelayDelivery(tables_.shard(), datagram.data(), datagram.data() + datagram.size(), verdict);
   }
   if (verdict.outcome == Counter::kRefusedWithoutCredit) {
     verdict.outcome = RefuseFirstPacket(tables_, verdict);

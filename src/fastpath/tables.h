@@ -97,12 +97,20 @@ struct VmLocation {
   bool operator==(const VmLocation&) const = default;
 };
 
+// One word that can be read atomically.
+constexpr uint64_t PackEndpoint(Endpoint endpoint) {
+  return uint64_t{endpoint.address.value} << 16 | endpoint.port;
+}
+constexpr Endpoint UnpackEndpoint(uint64_t word) {
+  return {{static_cast<uint32_t>(word >> 16)}, static_cast<uint16_t>(word)};
+}
+
 // Where the sessions of one VM deliver. A move changes this entry alone.
 struct alignas(kCacheLineSize) VmEntry {
-  [[no_unique_address]] Versioned<VmLocation> location;  // The flags use its padding.
+  [[no_unique_address]] Versioned<VmLocation> location;  // The flag uses its padding.
   bool
       has_delivery;  // Set by the fast path, and cleared by the worker, which then probes the host.
-  bool is_relayed;   // The host is reached through another shard, so the worker delivers.
+  uint64_t relay;    // PackEndpoint() of the shard through which the host is reached, or 0.
   // The latest send time that was seen, and in the high half the version of `location` then.
   uint64_t latest_send_time;
   CoarseTime first_arrival_time;  // Of a datagram with that send time. Written before it.
@@ -119,7 +127,7 @@ struct alignas(kCacheLineSize) WorkerEntry {
   uint64_t finished_time_ns;
   // It has read every packet that arrived before this time, but may still hold some.
   uint64_t read_time_ns;
-  // Probes are not answered from this time on, so routers leave a worker that has stopped.
+  // From this time on, echoes report a stopped worker.
   uint64_t heartbeat_end_ns;
 };
 

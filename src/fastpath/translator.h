@@ -65,7 +65,17 @@ class Translator {
     verdict_.delivery.hop.flags = hop.flags & tunnel::HopHeader::kCopyFlag;
     if (hop.type == tunnel::Type::kInbound) return ProcessInbound(datagram + sizeof(hop), end);
     if (hop.type >= tunnel::Type::kProbe) return Counter::kMalformedDatagram;
-    return PassToWorker(IdentifySender(hop.type, datagram, end));
+    const Sender sender = IdentifySender(hop.type, datagram, end);
+    // XDP can compute the outer checksum only around a whole packet without options.
+    if (hop.type != tunnel::Type::kDelivery ||
+        SummarizePacket(datagram + sizeof(tunnel::AttachedHeader), end).shape !=
+            PacketShape::kTranslatable) {
+      return PassToWorker(sender);
+    }
+    SelectWorker();
+    verdict_.sender = sender;
+    verdict_.is_relayed = true;
+    return Counter::kUnauthenticDatagram;
   }
 
   Counter ProcessOutbound(uint8_t* datagram, const uint8_t* end) {
@@ -147,9 +157,6 @@ class Translator {
       }
       return PassTableMiss(IdentifySource(TrafficClass::kUnmatchedReply, ip_header, end));
     }
-    if (match_.vm != nullptr && tunnel::LoadShared(match_.vm->is_relayed)) {
-      return PassToWorker({TrafficClass::kRelayedReply, ToNumber(match_.binding.tenant)});
-    }
     if (packet_.shape != PacketShape::kTranslatable || match_.vm == nullptr ||
         packet_.size > shard_.settings.tunnel_mtu ||
         !TryTranslate<Direction::kInbound>(ip_header, end)) {
@@ -159,6 +166,9 @@ class Translator {
     bool& has_delivery = match_.vm->has_delivery;
     if (!tunnel::LoadShared(has_delivery)) tunnel::StoreShared(has_delivery, true);
     WriteDeliveryHeader(ip_header, end);
+    const uint64_t relay = tunnel::LoadShared(match_.vm->relay);
+    verdict_.delivery_destination =
+        relay != 0 ? UnpackEndpoint(relay) : match_.location.attachment.GetHostEndpoint();
     return Counter::kInboundTranslated;
   }
 

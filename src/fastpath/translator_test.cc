@@ -150,13 +150,28 @@ TEST_F(TranslatorTest, ScanReportsAVmOnceAfterDeliveriesAndNeverWithout) {
   EXPECT_EQ(scan_entries(), std::vector{flow_.attachment});
 }
 
-TEST_F(TranslatorTest, OnlyInboundPacketsOfARelayedHostGoToTheWorker) {
-  worker_.vms.SetRelayed(flow_.attachment.GetHostEndpoint(), true);
+TEST_F(TranslatorTest, DeliveryForARelayedHostGoesToTheRelay) {
+  const Endpoint host = flow_.attachment.GetHostEndpoint();
+  const Endpoint relay{{0x0a00'0009}, 7002};
+  worker_.vms.SetRelay(host, relay);
   worker_.vms.ScanEntries(now_, [](const auto&) {});
-  ExpectOutcomes(flow_, Counter::kOutboundTranslated, Counter::kPassedToWorker);
-  worker_.vms.SetRelayed(flow_.attachment.GetHostEndpoint(), false);
+  EXPECT_EQ(SendInbound(flow_).delivery_destination, relay);
+  worker_.vms.SetRelay(host, std::nullopt);
   worker_.vms.ScanEntries(now_ + VmWriter::kScanPeriod, [](const auto&) {});
-  ExpectTranslated(flow_);
+  EXPECT_EQ(SendInbound(flow_).delivery_destination, host);
+}
+
+TEST_F(TranslatorTest, OnlyAnAuthenticDeliveryIsRelayed) {
+  const tunnel::AttachedHeader header = SendInbound(flow_).delivery;
+  Buffer datagram(sizeof(header));
+  StoreUnaligned(datagram.data(), header);
+  datagram.insert(datagram.end(), output_.begin() + sizeof(tunnel::HopHeader), output_.end());
+  const Verdict verdict = Process(datagram);
+  EXPECT_EQ(verdict.outcome, Counter::kDeliveryRelayed);
+  EXPECT_EQ(verdict.delivery_destination, flow_.attachment.GetHostEndpoint());
+  EXPECT_EQ(verdict.GetPacketOffset() + verdict.packet_size, datagram.size());
+  datagram[offsetof(tunnel::AttachedHeader, attachment.host_address)] ^= 1;
+  EXPECT_EQ(Process(datagram).outcome, Counter::kUnauthenticDatagram);
 }
 
 TEST_F(TranslatorTest, PlainPacketIsTranslatedOnlyForASliceOfTheShard) {

@@ -39,11 +39,11 @@ void VmWriter::RefreshAllVms() {
   for (const auto& [vm, usage] : usages_) WriteLocation(vm, usage.index);
 }
 
-void VmWriter::SetRelayed(Endpoint host, bool is_relayed) {
-  if (is_relayed) {
-    relayed_hosts_.insert(host);
+void VmWriter::SetRelay(Endpoint host, std::optional<Endpoint> relay) {
+  if (relay) {
+    relays_[host] = *relay;
   } else {
-    relayed_hosts_.erase(host);
+    relays_.erase(host);
   }
 }
 
@@ -53,7 +53,7 @@ void VmWriter::ScanEntries(Time now,
   const Duration elapsed = std::min(now - scan_start_time_, kScanPeriod);
   for (const size_t end = std::ssize(entries) * elapsed / kScanPeriod; scan_index_ < end;) {
     VmEntry& entry = entries[scan_index_++];
-    WriteRelayFlag(entry);
+    WriteRelay(entry);
     if (!tunnel::LoadShared(entry.has_delivery)) continue;
     tunnel::StoreShared(entry.has_delivery, false);
     handle_delivery(entry.location.GetWritten().attachment);
@@ -63,11 +63,12 @@ void VmWriter::ScanEntries(Time now,
   scan_start_time_ = now;
 }
 
-void VmWriter::WriteRelayFlag(VmEntry& entry) const {
-  const bool is_relayed =
-      !relayed_hosts_.empty() &&
-      relayed_hosts_.contains(entry.location.GetWritten().attachment.GetHostEndpoint());
-  if (entry.is_relayed != is_relayed) tunnel::StoreShared(entry.is_relayed, is_relayed);
+void VmWriter::WriteRelay(VmEntry& entry) const {
+  const auto found = relays_.empty()
+                         ? relays_.end()
+                         : relays_.find(entry.location.GetWritten().attachment.GetHostEndpoint());
+  const uint64_t relay = found != relays_.end() ? PackEndpoint(found->second) : 0;
+  if (entry.relay != relay) tunnel::StoreShared(entry.relay, relay);
 }
 
 void VmWriter::WriteLocation(VmId vm, uint32_t index) {
@@ -76,7 +77,7 @@ void VmWriter::WriteLocation(VmId vm, uint32_t index) {
   location.attachment.vm = vm;
   // A write would make the fast path forget the attachment's latest send time.
   if (location != entries_[index].location.GetWritten()) entries_[index].location.Write(location);
-  WriteRelayFlag(entries_[index]);
+  WriteRelay(entries_[index]);
 }
 
 }  // namespace shardnat::fastpath

@@ -28,8 +28,8 @@ class VmWriter {
   void RefreshVm(VmId vm);
   void RefreshAllVms();
 
-  // Takes effect for each VM of `host` when ScanEntries() reaches it. See VmEntry::is_relayed.
-  void SetRelayed(Endpoint host, bool is_relayed);
+  // Takes effect for each VM of `host` when ScanEntries() reaches it. See VmEntry::relay.
+  void SetRelay(Endpoint host, std::optional<Endpoint> relay);
   // Visits a part of the entries, so that each is visited once in kScanPeriod. Calls
   // `handle_delivery` for each VM to which the fast path has delivered since its previous visit.
   static constexpr Duration kScanPeriod = 100ms;
@@ -43,13 +43,13 @@ class VmWriter {
   };
 
   void WriteLocation(VmId vm, uint32_t index);
-  void WriteRelayFlag(VmEntry& entry) const;
+  void WriteRelay(VmEntry& entry) const;
 
   std::span<VmEntry> entries_;
   IndexPool indexes_;
   Locator locate_vm_;
   absl::flat_hash_map<VmId, Usage> usages_;
-  absl::flat_hash_set<Endpoint> relayed_hosts_;
+  absl::flat_hash_map<Endpoint, Endpoint> relays_;  // By host.
   size_t scan_index_ = 0;
   Time scan_start_time_{};
 };

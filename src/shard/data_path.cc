@@ -80,10 +80,10 @@ void DataPath::ReceiveDatagram(Time now, const Datagram& datagram) {
   const Bytes bytes = datagram.bytes;
   if (verdict.outcome == Counter::kOutboundTranslated) {
     uplink_.WritePacket(bytes.subspan(sizeof(tunnel::AttachedHeader), verdict.packet_size));
-  } else if (verdict.outcome == Counter::kInboundTranslated) {
-    output_.SendFinishedDatagram(verdict.delivery.attachment.GetHostEndpoint(),
-                                 wire::EncodeRecord(verdict.delivery),
-                                 bytes.subspan(sizeof(tunnel::HopHeader), verdict.packet_size));
+  } else if (verdict.outcome == Counter::kInboundTranslated ||
+             verdict.outcome == Counter::kDeliveryRelayed) {
+    output_.SendFinishedDatagram(verdict.delivery_destination, wire::EncodeRecord(verdict.delivery),
+                                 bytes.subspan(verdict.GetPacketOffset(), verdict.packet_size));
   } else if (verdict.outcome == Counter::kProbeAnswered) {
     output_.SendFinishedDatagram(datagram.source, bytes.first(sizeof(tunnel::Probe)));
   } else if (verdict.outcome == Counter::kPassedToWorker) {

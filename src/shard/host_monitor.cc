@@ -160,6 +160,11 @@ void HostMonitor::UpdateMajority(Time now) {
   mostly_relayed_since_ = is_mostly_relayed ? std::min(mostly_relayed_since_, now) : kNever;
 }
 
+std::optional<ShardId> HostMonitor::FindRelay(Endpoint endpoint) const {
+  const auto host = hosts_.find(endpoint);
+  return host != hosts_.end() ? host->second.relay : std::nullopt;
+}
+
 bool HostMonitor::AreMostHostsRelayed(Time now) const {
   return mostly_relayed_since_ <= now - kMinMajorityDuration;
 }

@@ -84,6 +84,8 @@ void HostOutput::HandleEcho(Time now, AttachedHeader header, Bytes body) {
     const Endpoint host = header.attachment.GetHostEndpoint();
     const bool is_direct = probe->relay == probe->origin;
     monitor_.HandleEcho(now, host, is_direct ? std::nullopt : std::optional(probe->relay));
+    // The relay may have restarted with another endpoint.
+    if (monitor_.FindRelay(host) == probe->relay) WriteRelay(host, probe->relay);
   }
 }
 
@@ -124,7 +126,7 @@ std::optional<ShardId> HostOutput::FindNextRelay(ShardId previous) const {
 }
 
 void HostOutput::HandleRelayChange(Endpoint host, std::optional<ShardId> relay) {
-  vm_writer_.SetRelayed(host, relay.has_value());
+  WriteRelay(host, relay);
   // One event for each host could flood the log.
   const bool has_relayed_hosts = monitor_.relayed_count() > 0;
   if (std::exchange(has_relayed_hosts_, has_relayed_hosts) == has_relayed_hosts) return;
@@ -133,6 +135,11 @@ void HostOutput::HandleRelayChange(Endpoint host, std::optional<ShardId> relay) 
                                                 ToString(host), ToString(*relay))}
                             : Event{Event::Severity::kInfo, "host_relay_ended",
                                     "no host is reached through another shard"});
+}
+
+void HostOutput::WriteRelay(Endpoint host, std::optional<ShardId> relay) {
+  const HopHeader probe_hop{.slice = static_cast<SliceId>(worker_index_)};
+  vm_writer_.SetRelay(host, relay ? FindShardEndpoint(*relay, probe_hop) : std::nullopt);
 }
 
 std::optional<Endpoint> HostOutput::FindShardEndpoint(ShardId shard, const HopHeader& hop) const {

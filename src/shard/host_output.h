@@ -53,6 +53,7 @@ class HostOutput final : private HostMonitor::Handler {
 
   void SendOnPath(Time now, const fastpath::VmLocation& vm, tunnel::MessageType type, Bytes body,
                   const tunnel::HopHeader& hop, std::optional<ShardId> relay);
+  void WriteRelay(Endpoint host, std::optional<ShardId> relay);
   // The socket of the worker of `shard` to which XDP passes a datagram with `hop`.
   std::optional<Endpoint> FindShardEndpoint(ShardId shard, const tunnel::HopHeader& hop) const;
   void ForwardDatagram(Endpoint destination, const tunnel::AttachedHeader& header, Bytes body);

@@ -3,6 +3,7 @@
 #include "bpf/interfaces.h"
 #include "bpf/wakeup_state.h"
 #include "bpf/worker_queue_writer.h"
+#include "fastpath/delivery_relay.h"
 #include "fastpath/kernel/listener.h"
 #include "fastpath/probe_responder.h"
 #include "fastpath/translator.h"
@@ -96,10 +97,9 @@ class FrameFinisher {
   int ApplyVerdict() {
     switch (verdict_.outcome) {
       case Counter::kOutboundTranslated:
-        return frame_.MoveBegin(kDatagramOffset + sizeof(tunnel::AttachedHeader) - kIpOffset)
-                   ? SendFrame(bpf::kInternetDestination)
-                   : XDP_ABORTED;
+        return SendOutbound();
       case Counter::kInboundTranslated:
+      case Counter::kDeliveryRelayed:
         return SendDelivery();
       case Counter::kPassedToWorker:
         return state_.is_datagram ? QueueFrame(RecordType::kDatagram, kDatagramOffset)
@@ -114,17 +114,25 @@ class FrameFinisher {
     }
   }
 
+  int SendOutbound() {
+    // A copy may have lost its payload.
+    return frame_.MoveBegin(kDatagramOffset + sizeof(tunnel::AttachedHeader) - kIpOffset) &&
+                   (!verdict_.hop.IsCopy() || frame_.Resize(kIpOffset + verdict_.packet_size))
+               ? SendFrame(bpf::kInternetDestination)
+               : XDP_ABORTED;
+  }
+
   int SendDelivery() {
     constexpr int64_t kPacketOffset = kDatagramOffset + sizeof(tunnel::AttachedHeader);
     const int64_t offset =
-        state_.is_datagram ? kDatagramOffset + sizeof(tunnel::HopHeader) : kIpOffset;
+        state_.is_datagram ? kDatagramOffset + verdict_.GetPacketOffset() : kIpOffset;
     if (!frame_.MoveBegin(offset - kPacketOffset)) return XDP_ABORTED;
     uint8_t* begin = frame_.GetBegin();
     if (begin + kPacketOffset + kTransportOffset > frame_.GetEnd()) return XDP_ABORTED;
-    const Endpoint host = verdict_.delivery.attachment.GetHostEndpoint();
+    const Endpoint destination = verdict_.delivery_destination;
     // The worker's own port selects the ECMP path that its probes of the host take.
     const uint16_t port = listener_.GetWorkerPort(verdict_.worker_index);
-    bpf::WriteUdpHeaders(begin, {listener_.address, port}, host,
+    bpf::WriteUdpHeaders(begin, {listener_.address, port}, destination,
                          sizeof(tunnel::AttachedHeader) + verdict_.packet_size);
     StoreUnaligned(begin + kDatagramOffset, verdict_.delivery);
     // The host's kernel merges only datagrams that have a checksum (GRO).
@@ -132,15 +140,17 @@ class FrameFinisher {
         packet::Protocol::kTcp) {
       bpf::StoreChecksumAroundTcp<kPacketOffset>(begin);
     }
-    return SendFrame(host.address);
+    return SendFrame(destination.address);
   }
 
   int SendFrame(Ipv4Address destination) {
     const auto* next_hop = bpf::FindUsableNextHop(&next_hops, destination, frame_);
     if (next_hop != nullptr) return bpf::SendOnInterface(frame_, *next_hop);
-    verdict_.outcome = verdict_.outcome == Counter::kOutboundTranslated
-                           ? Counter::kOutboundSentByWorker
-                           : Counter::kInboundSentByWorker;
+    if (verdict_.outcome == Counter::kOutboundTranslated) {
+      verdict_.outcome = Counter::kOutboundSentByWorker;
+    } else if (verdict_.outcome == Counter::kInboundTranslated) {
+      verdict_.outcome = Counter::kInboundSentByWorker;
+    }
     return QueueFrame(RecordType::kUnroutedPacket, kIpOffset);
   }
 
@@ -219,6 +229,15 @@ SHARDNAT_BPF_FUNCTION AnswerProbeFrame(xdp_md* context) {
                               frame.GetBegin() + kDatagramOffset, frame.GetEnd()));
 }
 
+SHARDNAT_BPF_FUNCTION RelayDeliveryFrame(xdp_md* context) {
+  auto* shard_entry = KernelMemory::GetEntry<ShardEntry>(0);
+  auto* state = bpf::FindValue<FrameState>(&frame_states, uint32_t{0});
+  if (shard_entry == nullptr || state == nullptr) return ToNumber(Counter::kUnauthenticDatagram);
+  const bpf::Frame frame(context);
+  return ToNumber(RelayDelivery(*shard_entry, frame.GetBegin() + kDatagramOffset, frame.GetEnd(),
+                                state->verdict));
+}
+
 SHARDNAT_BPF_FUNCTION FinishFrame(xdp_md* context) {
   auto* shard_entry = KernelMemory::GetEntry<ShardEntry>(0);
   auto* cpu = KernelMemory::GetCpuEntry();
@@ -235,6 +254,8 @@ SHARDNAT_XDP_PROGRAM shardnat_shard(xdp_md* context) {
     if (state == nullptr || TranslateFrame(context) != 0) return XDP_PASS;
     if (state->verdict.is_probe)
       state->verdict.outcome = static_cast<Counter>(AnswerProbeFrame(context));
+    if (state->verdict.is_relayed)
+      state->verdict.outcome = static_cast<Counter>(RelayDeliveryFrame(context));
     return FinishFrame(context);
   });
 }

@@ -143,6 +143,22 @@ class EquivalenceTest : public os::NetworkNamespaceFixture,
       header.mac = tunnel::ComputeRangeMac(flow.GetLocation().key, header.stamp, bytes.data());
       StoreUnaligned(input.bytes.data(), header);
     }
+    if (DrawChance(10)) {  // A copy of first data, or another shard's delivery.
+      tunnel::AttachedHeader header{
+          .hop = {.flags = tunnel::HopHeader::kCopyFlag, .slice = flow.binding.slice},
+          .attachment = flow.attachment,
+          .stamp = {.send_time = round_}};
+      header.SetMarks({.is_first_data = is_outbound && flow.binding.protocol == Protocol::kTcp});
+      input.bytes.clear();
+      if (!is_outbound) {
+        Store32(&bytes[ipv4::kDestinationOffset], flow.binding.inside_address.value);
+        if (ipv4::GetHeaderSize(bytes.data()) == ipv4::kMinHeaderSize)
+          packet::StoreIpChecksum(bytes.data());
+      }
+      tunnel::AppendAttachedDatagram(
+          is_outbound ? tunnel::Type::kOutbound : tunnel::Type::kDelivery, header,
+          flow.GetLocation().key, bytes, input.bytes);
+    }
     auto hop = *tunnel::ReadHeader<tunnel::HopHeader>(input.bytes);
     hop.path = kPath;
     hop.round = round_ + 1;
@@ -210,12 +226,18 @@ class EquivalenceTest : public os::NetworkNamespaceFixture,
     if (verdict.outcome == Counter::kProbeAnswered) {
       ExpectDatagram(result.frame, kTestShardEndpoint, kTestRouterEndpoint,
                      output.first(sizeof(tunnel::Probe)));
-    } else if (is_outbound || verdict.outcome == Counter::kInboundTranslated) {
+    } else if (is_outbound || verdict.outcome == Counter::kInboundTranslated ||
+               verdict.outcome == Counter::kDeliveryRelayed) {
       const size_t offset = is_outbound ? sizeof(tunnel::AttachedHeader)
-                                        : input.is_datagram * sizeof(tunnel::HopHeader);
+                                        : input.is_datagram * verdict.GetPacketOffset();
       const PacketBuffer translated = CopyBytes(output.subspan(offset, verdict.packet_size));
-      ExpectEqualToWorker(Bytes(input.bytes).subspan(offset), translated,
-                          is_outbound ? Direction::kOutbound : Direction::kInbound);
+      if (is_outbound && verdict.hop.IsCopy() && verdict.delivery.GetMarks().is_first_data) {
+        EXPECT_TRUE(packet::ParsePacket(translated).GetPayload().empty());
+        EXPECT_EQ(result.frame.size(), ETH_HLEN + translated.size());
+      } else if (!verdict.is_relayed) {
+        ExpectEqualToWorker(Bytes(input.bytes).subspan(offset), translated,
+                            is_outbound ? Direction::kOutbound : Direction::kInbound);
+      }
       if (is_outbound) {
         EXPECT_EQ(CopyBytes(Bytes(result.frame).subspan(ETH_HLEN, translated.size())), translated);
       } else {
@@ -314,7 +336,8 @@ TEST_P(EquivalenceTest, KernelAndWorkerProduceTheSameBytesAndSessionState) {
        {Counter::kOutboundTranslated, Counter::kInboundTranslated, Counter::kPassedToWorker,
         Counter::kPassedToKernel, Counter::kProbeAnswered, Counter::kMalformedDatagram,
         Counter::kUnauthenticDatagram, Counter::kStaleDatagram, Counter::kUnsupportedPacket,
-        Counter::kUnsolicitedPacket, Counter::kRefusedWithoutCredit}) {
+        Counter::kUnsolicitedPacket, Counter::kRefusedWithoutCredit, Counter::kUnusableCopy,
+        Counter::kDeliveryRelayed}) {
     EXPECT_GT(kernel_->tables().ReadCounter(outcome), 0) << GetName(outcome);
   }
 }
