@@ -118,12 +118,18 @@ class EquivalenceTest : public os::NetworkNamespaceFixture,
     if (DrawChance(30)) bytes.resize(bytes.size() + 6);  // Ethernet padding.
   }
 
+  // Outside the kernel, the fast path's caller checks the source.
+  bool IsForged(Bytes datagram) const {
+    return kernel_->tables().shard().routers.IsForgedInbound(
+        kTestRouterEndpoint.address, datagram.data(), datagram.data() + datagram.size());
+  }
+
   Input DrawInput() {
     Input input;
     if (DrawChance(10)) {
       tunnel::AppendProbe(kPath, ++round_, GetTestKey().id, GetTestKey().probe_key, input.bytes);
       CorruptHeaders(input.bytes, sizeof(tunnel::Probe));
-      return input;
+      return IsForged(input.bytes) ? DrawInput() : input;
     }
     const TestFlow flow = GetFlow(random_.DrawBelow(kFlowCount));
     const bool is_outbound = DrawChance(2);
@@ -165,10 +171,7 @@ class EquivalenceTest : public os::NetworkNamespaceFixture,
     hop.packet_class = random_.DrawBelow(tunnel::kPacketClassCount);
     StoreUnaligned(input.bytes.data(), hop);
     CorruptHeaders(input.bytes, is_outbound ? sizeof(tunnel::AttachedHeader) : sizeof(hop));
-    // Outside the kernel, the fast path's caller checks the source.
-    const bool is_forged = kernel_->tables().shard().routers.IsForgedInbound(
-        kTestRouterEndpoint.address, input.bytes.data(), input.bytes.data() + input.bytes.size());
-    if (is_forged) StoreUnaligned(input.bytes.data(), hop);
+    if (IsForged(input.bytes)) StoreUnaligned(input.bytes.data(), hop);
     return input;
   }
 
