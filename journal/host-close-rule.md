@@ -26,6 +26,22 @@ Linux accepts that RST and servers send it often, so the rule and the model foll
 
 A firewall in the VM that drops an exact RST, or sends one that is then lost, still ends an idle connection. Its segments equal those of a closed socket.
 
+## Against kernel sockets
+
+`tests/e2e/test_closes.py` ends connections in ten ways on 200 reused ports, and compares the sessions with `ss`. Nine longer runs had 277,000 connections, with 0 to 5% loss,
+SYN cookies, Fast Open, a masquerading VM, and moves, restarts and crashes. They left 6 sessions without a socket. Two were captured:
+
+| Trace | Cause | Fix |
+|---|---|---|
+| A crossed close during a move | The new host ignored the VM's RST at its FIN, because only the import confirmed the numbers | The entry records that RST and judges it later |
+| An abort behind a gap, whose last RST was lost | A late ACK of new data counted as a challenge of the RST, and a RST for an earlier ACK replaced it | Only a duplicate ACK is a challenge. The model stacks, which never accept such a RST, now miss 19 closes instead of 3 |
+
+One live connection of a masquerading VM timed out in those runs. It was not captured. That run outlasted conntrack's 60 s for a half-closed connection, and the next, with 600 s, had none.
+
+The simulator found that a notice could overtake a SYN-ACK or DNS response that had been sent within the timeout. Those notices now wait `failover.max_packet_age` longer.
+
+**What stays.** If a duplicate ACK crosses a RST behind a gap, and the RST that answers it is lost, the session lasts until its idle timeout.
+
 ## The number
 
 A counter for the whole host would be shared between CPUs, and would outrun the clock that protects it against a loss of the table (61,000 units a second).

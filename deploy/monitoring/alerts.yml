@@ -77,7 +77,7 @@ groups:
       - alert: ShardnatOverload
         expr: |
           sum by (node, reason) (rate(shardnat_dropped_total{
-            reason=~"vm_rate_limited|worker_rate_limit|worker_queue_full"
+            reason=~"vm_rate_limited|vm_flow_limit|worker_rate_limit|worker_queue_full"
           }[5m])) > 0
         labels: {severity: warning}
         annotations:

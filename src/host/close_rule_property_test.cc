@@ -11,7 +11,10 @@ namespace shardnat::host {
 namespace {
 
 using packet::IsAfter;
-using namespace packet::tcp;
+using packet::tcp::kAck;
+using packet::tcp::kFin;
+using packet::tcp::kRst;
+using packet::tcp::kSyn;
 
 constexpr int kTickMs = 67;
 

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "host/flow_importer.h"
@@ -257,6 +258,28 @@ TEST_F(CloseRuleTest, VmsResetDuringAMoveClosesTheImportedConnection) {
     FinishMove();
     EXPECT_EQ(GetPhase(), kClosed);
   }
+}
+
+TEST_F(CloseRuleTest, CrossedCloseDuringAMoveIsComplete) {
+  Connect();
+  StartMove();
+  SendToVm(kFinAck, 500, 100, "late");
+  SendFromVm(kFinAck, 100, 500);
+  SendFromVm(tcp::kRst, 100, 0);
+  EXPECT_EQ(GetPhase(), kOpen);
+  FinishMove();
+  EXPECT_EQ(GetPhase(), kClosed);
+}
+
+// Linux has accepted the first RST, and the RST that answers its last ACK is lost.
+TEST_F(CloseRuleTest, LateAckOfNewDataIsNoChallengeOfAResetBehindAGap) {
+  Connect();
+  for (const uint32_t sequence : {504, 512, 500}) SendToVm(tcp::kAck, sequence, 100, "data");
+  for (const uint32_t sequence : {516, 500}) SendToVm(tcp::kRst, sequence, 0);
+  for (const uint32_t ack : {500, 508}) SendFromVm(tcp::kAck, 100, ack);
+  EXPECT_EQ(GetPhase(), kClosed);
+  SendFromVm(tcp::kAck, 100, 508);
+  EXPECT_EQ(GetPhase(), kOpen);
 }
 
 TEST_F(CloseRuleTest, ImportRestoresNoResetThatTheVmHasCancelled) {
@@ -572,6 +595,16 @@ TEST_F(CloseRuleTest, BareResetAtTheVmsAcknowledgedFinClosesOnlyAfterTheServersF
   }
   SendFromVm(tcp::kAck, 101, 504);  // The RST came from a NAT in the VM.
   EXPECT_TRUE(IsLive());
+}
+
+// A known issue: the segments equal those of a closed socket, whose RST the server has accepted.
+TEST_F(CloseRuleTest, LostResetOfAFirewallInTheVmClosesNothing) {
+  SendFromVm(kFinAck, 100, 500);
+  SendToVm(tcp::kAck, 505, 101);
+  SendToVm(kFinAck, 500, 100, "late");
+  ASSERT_TRUE(IsLive());
+  SendFromVm(tcp::kRst, 100, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(IsLive()), "IsLive");
 }
 
 TEST_F(CloseRuleTest, AbortAfterUnseenDataClosesAndTheRejectionOfASynDoesNot) {

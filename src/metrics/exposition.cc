@@ -43,6 +43,7 @@ constexpr Definition kNodeMetrics[] = {
     {"impaired", "router_impaired", "1 if the router asks hosts and upstream to avoid it."},
     {"routed_slice_count", "router_routed_slices", "Slices whose owner the router reaches."},
     {"vm_count", "attached_vms", "VMs attached to the host."},
+    {"flow_count", "host_flows", "Entries in the host's flow table."},
     {"cached_flow_count", "host_cached_flows", "Flows that the host sends to a previous holder."},
 };
 

@@ -277,6 +277,7 @@ absl::StatusOr<json> BuildReport(server::HostServer& node) {
                           {"has_router", has_router},
                           {"listen", ToString(node.GetUnderlayEndpoint())},
                           {"map_version", status.map_version},
+                          {"flow_count", status.flow_count},
                           {"cached_flow_count", status.cached_flow_count},
                           {"vms", std::move(vms)},
                           {"vms_without_device", vms_without_device},

@@ -32,10 +32,13 @@ constexpr Endpoint GetRemote(Tuple tuple) {
           static_cast<uint16_t>(ToNumber(tuple) >> 16)};
 }
 
+// That of a free entry, so that zeroed memory has only those.
+inline constexpr auto kNoProtocol = static_cast<packet::Protocol>(0);
+
 struct FlowId {
   AttachmentKey attachment{};
   Tuple tuple{};
-  packet::Protocol protocol{};  // 0 in a free entry.
+  packet::Protocol protocol = kNoProtocol;
 
   bool IsTcp() const { return protocol == packet::Protocol::kTcp; }
   bool IsDns() const {
@@ -62,11 +65,12 @@ struct PacketTime {
 };
 
 // Invariant: no SYN or DNS query carries a number for which a notice has been sent.
+// NOLINTNEXTLINE(bugprone-tagged-union-member-count): `id.protocol` is the tag.
 struct FlowEntry {
   // A VM's segment that comes this long after the flow's last packet has not waited behind that.
   static constexpr tunnel::CoarseTime kMinPause = 4;
 
-  bool IsFree() const { return id.protocol == packet::Protocol{}; }
+  bool IsFree() const { return id.protocol == kNoProtocol; }
   bool HasRedirect() const { return redirect != tunnel::kAnySlice; }
 
   FlowPhase GetPhase() const {

@@ -106,8 +106,8 @@ class FlowTable {
     const bool had_redirect = !slot.IsFree() && slot.HasRedirect();
     header_->redirect_count += int{entry.HasRedirect()} - int{had_redirect};
     FlowEntry free_entry = entry;
-    free_entry.id.protocol = {};
-    tunnel::StoreShared(slot.id.protocol, {});
+    free_entry.id.protocol = kNoProtocol;
+    tunnel::StoreShared(slot.id.protocol, kNoProtocol);
     tunnel::PreventReordering();
     slot = free_entry;
     tunnel::StoreShared(slot.id.protocol, entry.id.protocol);

@@ -25,12 +25,12 @@ struct TcpSegment {
   bool HasFlag(uint8_t mask) const { return (flags & mask) != 0; }
   bool IsEmpty() const { return sequence == sequence_end; }
   bool HasData() const {
-    using namespace packet::tcp;
-    return sequence_end - sequence > uint32_t{HasFlag(kSyn)} + HasFlag(kFin);
+    return sequence_end - sequence >
+           uint32_t{HasFlag(packet::tcp::kSyn)} + HasFlag(packet::tcp::kFin);
   }
   bool IsInitialSyn() const {
-    using namespace packet::tcp;
-    return (flags & (kSyn | kAck | kRst | kFin)) == kSyn;
+    namespace tcp = packet::tcp;
+    return (flags & (tcp::kSyn | tcp::kAck | tcp::kRst | tcp::kFin)) == tcp::kSyn;
   }
 };
 
@@ -76,10 +76,11 @@ class TcpConnection {
       vm_end_ = segment.sequence_end;
       has_vm_fin_ = segment.HasFlag(packet::tcp::kFin);
     }
+    is_reset_challenged_ = segment.IsEmpty() && !packet::IsAfter(segment.ack, vm_ack_);
     TrackVmAck(segment.ack);
     // The window of a SYN-ACK is not scaled.
     vm_window_ = segment.HasFlag(packet::tcp::kSyn) ? 0 : segment.window;
-    is_reset_by_vm_ = is_reset_at_remote_ack_ = false;
+    is_reset_by_vm_ = is_reset_at_vm_fin_ = is_reset_at_remote_ack_ = false;
     // A segment that follows a delivered RST closely may have left the VM before it.
     has_vm_sent_since_reset_ = true;
     if (is_after_pause || has_remote_sent_since_reset_ ||
@@ -181,14 +182,23 @@ class TcpConnection {
   }
   bool IsRemoteFinAcked() const { return has_remote_fin_ && vm_ack_ == remote_fin_end_; }
 
+  // A RST behind a gap is accepted only by Linux. Other stacks answer it with a duplicate ACK.
+  bool IsResetByRemote() const {
+    return has_remote_reset_ && (!is_reset_challenged_ || remote_reset_sequence_ == vm_ack_ ||
+                                 remote_reset_sequence_ == in_order_end_);
+  }
+
+  // Numbers that the remote endpoint has not acknowledged may be those of a stale socket. Linux
+  // accepts a RST at a FIN, and a stack that ignores it must have finished sending too.
+  bool IsResetByVm() const {
+    return is_confirmed_ &&
+           (is_reset_by_vm_ || is_reset_at_remote_ack_ ||
+            (is_reset_at_vm_fin_ && (has_remote_fin_ || remote_ack_ + 1 == vm_end_)));
+  }
+
   bool IsClosed() const {
-    // A RST behind a gap is accepted only by Linux. Other stacks answer it with an ACK.
-    const bool is_reset_by_remote =
-        has_remote_reset_ && (!has_vm_sent_since_reset_ || remote_reset_sequence_ == vm_ack_ ||
-                              remote_reset_sequence_ == in_order_end_);
-    // Numbers that the remote endpoint has not acknowledged may be those of a stale socket.
-    return is_refused_ || is_reset_by_remote || (is_reset_by_vm_ && is_confirmed_) ||
-           is_reset_at_remote_ack_ || (has_vm_fin_ && remote_ack_ == vm_end_ && IsRemoteFinAcked());
+    return is_refused_ || IsResetByRemote() || IsResetByVm() ||
+           (has_vm_fin_ && remote_ack_ == vm_end_ && IsRemoteFinAcked());
   }
 
   // Forgets the connection, but not the SYN.
@@ -264,9 +274,8 @@ class TcpConnection {
       // The socket itself aborts, after data that its device has dropped or beyond a closed window.
       is_reset_by_vm_ |= packet::IsInRange(reset.ack, vm_ack_, highest_end_) &&
                          packet::IsInRange(sequence, remote_ack_, vm_end_ + packet::kLargeGap);
-    } else if (has_vm_fin_ && has_remote_fin_ && sequence + 1 == vm_end_) {
-      // Linux accepts a RST at a FIN. A stack that ignores it has finished sending too.
-      is_reset_by_vm_ = true;
+    } else if (has_vm_fin_ && sequence + 1 == vm_end_) {
+      is_reset_at_vm_fin_ = true;
     } else {
       // It may come from a NAT in the VM, and then counts only if the remote endpoint accepts it.
       is_reset_at_remote_ack_ |= is_confirmed_ && sequence == remote_ack_;
@@ -285,12 +294,15 @@ class TcpConnection {
     const uint32_t sequence = reset.sequence + is_at_fin;
     if (sequence != in_order_end_) {
       // A closed server also answers the VM's earlier ACKs, with RSTs at their numbers.
-      if (has_remote_reset_ && remote_reset_sequence_ == in_order_end_) return;
+      if (IsResetByRemote() && !packet::IsAfter(in_order_end_, remote_reset_sequence_) &&
+          packet::IsAfter(remote_reset_sequence_, sequence)) {
+        return;
+      }
       if (sequence != vm_ack_ && sequence != highest_end_) return;
     }
     has_remote_reset_ = true;
     remote_reset_sequence_ = sequence;
-    has_vm_sent_since_reset_ = has_remote_sent_since_reset_ = false;
+    has_vm_sent_since_reset_ = has_remote_sent_since_reset_ = is_reset_challenged_ = false;
   }
 
   void TrackInboundAck(const TcpSegment& segment) {
@@ -373,8 +385,10 @@ class TcpConnection {
   bool has_vm_fin_ : 1 = false;    // At `vm_end_`.
   bool has_remote_fin_ : 1 = false;
   bool is_reset_by_vm_ : 1 = false;
+  bool is_reset_at_vm_fin_ : 1 = false;
   bool is_reset_at_remote_ack_ : 1 = false;
   bool has_remote_reset_ : 1 = false;
+  bool is_reset_challenged_ : 1 = false;  // The VM's last segment since then was a duplicate ACK.
   bool has_vm_sent_since_reset_ : 1 = false;
   bool has_remote_sent_since_reset_ : 1 = false;
   bool has_delivered_copy_ : 1 = false;

@@ -1,6 +1,5 @@
-"""The endpoints of a live connection, and their firewalls, see nothing of the gateway's probes."""
+"""A session ends soon after its connection, and never before, as kernel sockets see it."""
 
-import contextlib
 import socket
 import struct
 import subprocess
@@ -10,8 +9,8 @@ from pathlib import Path
 import pytest
 
 from harness.admin_proxy import delay_first_response
-from harness.cluster import ISOLATED_OWNER_SETTINGS, SERVER_ADDRESS
-from harness.known_issues import check_promise, known_issue
+from harness.churn import Churn, abort_connection, assert_delivery
+from harness.cluster import ISOLATED_OWNER_SETTINGS, SERVER_ADDRESS, run_command
 from harness.waiting import wait_until
 
 VM = "vm-1-0"
@@ -19,33 +18,24 @@ SERVER_PORT = 7000
 SHORT_TIMERS = {"failover.lease": "3s", "timeouts.tcp_closed": "1s"}
 TAKEOVER_SETTINGS = {**SHORT_TIMERS, **ISOLATED_OWNER_SETTINGS}
 TCPI_SEGS_IN_OFFSET = 140
+REMOTE_ADDRESS = "198.51.100.2"
 
 
-def connect_pair(cluster, client_port=0):
+def connect_pair(cluster, client_port=0, server_port=SERVER_PORT):
     listener = cluster.create_socket("internet")
-    listener.bind((SERVER_ADDRESS, SERVER_PORT))
+    listener.bind((SERVER_ADDRESS, server_port))
     listener.listen()
     client = cluster.create_socket(VM)
     client.bind(("", client_port))
-    client.connect((SERVER_ADDRESS, SERVER_PORT))
+    client.connect((SERVER_ADDRESS, server_port))
     server = listener.accept()[0]
     listener.close()
     server.settimeout(10)
     return client, server
 
 
-def abort_connection(connection):
-    connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-    connection.close()
-
-
 def list_sessions(cluster):
     return cluster.run_json("session", "list")["sessions"]
-
-
-def assert_delivery(sender, receiver):
-    sender.sendall(b"x")
-    assert receiver.recv(1) == b"x"
 
 
 def count_received_segments(connection):
@@ -64,13 +54,12 @@ def crash_owner(cluster):
     cluster.wait_until_healthy(without=[owner])
 
 
-def wait_for_keepalive(cluster):
-    def count_keepalives():
-        shards = cluster.get_status()["shards"]
-        return sum((shard.get("counters") or {}).get("keepalive_sent", 0) for shard in shards)
+def wait_beyond_timers():
+    time.sleep(6)  # Exceeds the sum of SHORT_TIMERS.
 
-    wait_until(count_keepalives, "the owner sends a keepalive", 20)
-    time.sleep(2)  # Exceeds timeouts.tcp_closed.
+
+def wait_for_no_session(cluster):
+    wait_until(lambda: not list_sessions(cluster), "the session ends", 30)
 
 
 def test_idle_connection_gets_no_segment_after_a_takeover(start_cluster):
@@ -80,7 +69,7 @@ def test_idle_connection_gets_no_segment_after_a_takeover(start_cluster):
     time.sleep(2)  # No router replays the handshake any more.
     segment_counts = [count_received_segments(side) for side in (client, server)]
     crash_owner(cluster)
-    wait_for_keepalive(cluster)
+    wait_beyond_timers()
     assert [count_received_segments(side) for side in (client, server)] == segment_counts
     assert_delivery(client, server)
     assert_delivery(server, client)
@@ -92,7 +81,7 @@ def test_unread_response_survives_the_end_of_the_servers_socket(start_cluster):
     server.setsockopt(socket.IPPROTO_TCP, socket.TCP_LINGER2, 1)  # FIN-WAIT-2 lasts 1 s.
     server.sendall(b"response")
     server.close()
-    wait_for_keepalive(cluster)
+    wait_beyond_timers()
     assert client.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR) == 0
     assert client.recv(100) == b"response"
 
@@ -106,7 +95,7 @@ def test_firewall_that_resets_unexpected_segments_ends_no_session(start_cluster)
                    "add chain ip test input { type filter hook input priority 0; };",
                    f"add rule ip test input tcp sport {SERVER_PORT} reject with tcp reset")
     crash_owner(cluster)
-    wait_for_keepalive(cluster)
+    wait_beyond_timers()
     cluster.run_in(VM, "nft", "delete table ip test")
     assert_delivery(client, server)
     assert_delivery(server, client)
@@ -146,15 +135,13 @@ def test_restarted_agent_reports_a_close_that_a_takeover_missed(start_cluster):
     cluster.start_node("host-0")
     cluster.wait_until_healthy()
     close_during_takeover_and_restart_agent(cluster, "kill")
-    wait_for_keepalive(cluster)
-    assert not list_sessions(cluster)
+    wait_for_no_session(cluster)
 
 
 def test_agent_without_its_predecessors_child_reports_a_close(start_cluster):
     cluster = start_cluster(shards=3, hosts=1, settings=TAKEOVER_SETTINGS)
     close_during_takeover_and_restart_agent(cluster, "crash")
-    wait_for_keepalive(cluster)
-    assert not list_sessions(cluster)
+    wait_for_no_session(cluster)
 
 
 def move_vm(cluster):
@@ -174,34 +161,45 @@ def roll_back_move(cluster):
 
 
 @pytest.mark.parametrize("replace_attachment", [move_vm, attach_vm_again, roll_back_move])
-def test_next_host_reports_a_reset_that_the_shard_could_not_verify(start_cluster,
-                                                                   replace_attachment):
+def test_next_host_reports_a_reset_that_the_previous_one_has_seen(start_cluster,
+                                                                  replace_attachment):
     cluster = start_cluster(shards=2, settings={"timeouts.tcp_closed": "4s"})
     client, server = connect_pair(cluster)
     assert_delivery(server, client)
-    # Without the VM's ACK of the data, the shard does not know the RST's sequence number.
+    # No ACK of the VM tells the next host the RST's sequence number.
     cluster.run_in(VM, "nft", "add table ip test;",
                    "add chain ip test output { type filter hook output priority 0; policy drop; }")
     assert_delivery(server, client)
     abort_connection(server)
     replace_attachment(cluster)
-    wait_until(lambda: not list_sessions(cluster), "the session ends", 30)
+    wait_for_no_session(cluster)
 
 
-@known_issue("only the dead host has seen the close, and only a segment could ask the VM")
-def test_host_that_replaces_a_dead_one_reports_a_close(start_cluster):
-    cluster = start_cluster(shards=3, settings=TAKEOVER_SETTINGS)
-    close_during_takeover(cluster)
+def test_attach_after_the_death_of_a_host_ends_sessions_only_with_a_detach(start_cluster):
+    """Only the operator knows whether the VM has restarted."""
+    cluster = start_cluster(shards=2, settings=SHORT_TIMERS)
+    client, server = connect_pair(cluster)
     cluster.crash_node("host-0")
     attach_vm_again(cluster, "host-1")
-    wait_for_keepalive(cluster)
-    with contextlib.suppress(TimeoutError):
-        wait_until(lambda: not list_sessions(cluster), "the session ends", 15)
-    check_promise(not list_sessions(cluster), "the closed connection has a session")
+    wait_beyond_timers()
+    assert_delivery(server, client)
+    cluster.crash_node("host-1")
+    cluster.run("vm", "detach", 1000, "--force")
+    wait_for_no_session(cluster)
+
+
+def test_half_closed_timeout_of_a_tenant_ends_only_half_closed_connections(start_cluster):
+    cluster = start_cluster(shards=2)
+    half_closed_client, _ = connect_pair(cluster)
+    half_closed_client.shutdown(socket.SHUT_WR)
+    client, server = connect_pair(cluster, server_port=SERVER_PORT + 1)
+    cluster.run("tenant", "set", 1, "--tcp-half-closed-timeout", "1s")
+    wait_until(lambda: len(list_sessions(cluster)) == 1, "the half-closed session ends", 15)
+    assert_delivery(server, client)
 
 
 def test_tuple_that_was_reused_under_another_agent_keeps_its_session(start_cluster):
-    """The second of three agents does not use the first one's table, like one of release 0.5.0."""
+    """The second of three agents does not use the first one's table."""
     def restart_agent(old_name, new_name):
         cluster.crash_node("host-0")
         directory = get_runtime_directory(cluster)
@@ -219,6 +217,72 @@ def test_tuple_that_was_reused_under_another_agent_keeps_its_session(start_clust
     restart_agent("outdated", "host-0-flows")
     time.sleep(2)  # No router replays the handshake any more.
     crash_owner(cluster)
-    wait_for_keepalive(cluster)
-    assert [session["state"] for session in list_sessions(cluster)] == ["established"]
+    wait_beyond_timers()
+    assert len(list_sessions(cluster)) == 1
     assert_delivery(server, client)
+
+
+def add_namespace(cluster, cleanup, name, parent, parent_address, address):
+    """Adds the namespace `name`, whose only link leads to `parent`."""
+    full_name = cluster.description["namespace_prefix"] + name
+    run_command("ip", "netns", "add", full_name)
+    cleanup.callback(run_command, "ip", "netns", "delete", full_name, check=False)
+    cluster.run_in(parent, "sh", "-ec", f"""
+        ip link add {name} type veth peer eth0 netns {full_name}
+        ip address add {parent_address}/30 dev {name}
+        ip link set {name} up
+        sysctl net.ipv4.ip_forward=1
+        ip -n {full_name} address add {address}/30 dev eth0
+        ip -n {full_name} link set eth0 up mtu 1400 gso_max_segs 1
+        ip -n {full_name} route add default via {parent_address}""")
+
+
+def start_churn(cluster, cleanup, loss_percent=0, masquerades=False, uses_cookies=False,
+                uses_fast_open=False, thread_count=32):
+    """The client has few ports, so it reuses each tuple many times."""
+    add_namespace(cluster, cleanup, "server", "internet", "198.51.100.1", REMOTE_ADDRESS)
+    cluster.run_in("internet", "nft", f"""add table ip test;
+        add chain ip test forward {{ type filter hook forward priority 0; }};
+        add rule ip test forward numgen random mod 100 < {loss_percent} drop""")
+    client = "container" if masquerades else VM
+    if masquerades:
+        add_namespace(cluster, cleanup, client, VM, "172.17.0.1", "172.17.0.2")
+        cluster.run_in(VM, "nft", """add table ip test;
+            add chain ip test output { type nat hook postrouting priority srcnat; };
+            add rule ip test output oifname eth0 masquerade""")
+    for namespace, settings in {
+            client: ["ip_local_port_range=40000 40199", "tcp_tw_reuse=1", "tcp_fastopen=1"],
+            "server": [f"tcp_syncookies={2 if uses_cookies else 0}", "tcp_fastopen=2"]}.items():
+        with cluster.enter_namespace(namespace):
+            run_command("sysctl", *(f"net.ipv4.{setting}" for setting in settings))
+    churn = Churn(cluster, client, "server", REMOTE_ADDRESS, uses_fast_open)
+    cleanup.callback(churn.close)
+    churn.start(thread_count)
+    return churn
+
+
+def check_churn(churn):
+    assert churn.stop() > 500
+    wait_until(lambda: not churn.list_dead_sessions(), "every session has a socket", 40, 1)
+    time.sleep(3)  # Exceeds timeouts.tcp_closed.
+    assert churn.audit_live_connections() > 100
+
+
+@pytest.mark.parametrize("options", [{"uses_fast_open": True}, {"masquerades": True}], ids=str)
+def test_sessions_equal_the_sockets_after_churn_with_loss(start_cluster, cleanup, options):
+    cluster = start_cluster(shards=2, settings={"timeouts.tcp_closed": "2s"})
+    churn = start_churn(cluster, cleanup, loss_percent=1, **options)
+    time.sleep(4)
+    check_churn(churn)
+
+
+def test_sessions_equal_the_sockets_after_churn_with_faults(start_cluster, cleanup):
+    cluster = start_cluster(shards=3, settings={**SHORT_TIMERS, "timeouts.tcp_closed": "2s"})
+    churn = start_churn(cluster, cleanup)
+    for run_fault in (lambda: cluster.run("cluster", "kill", "host-0"),
+                      lambda: cluster.start_node("host-0"), lambda: move_vm(cluster),
+                      lambda: crash_owner(cluster)):
+        time.sleep(1)
+        run_fault()
+    time.sleep(1)
+    check_churn(churn)

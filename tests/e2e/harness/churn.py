@@ -1,0 +1,170 @@
+"""Connections between kernel sockets that end in every way, and the comparison of what remains."""
+
+import collections
+import concurrent.futures
+import contextlib
+import errno
+import itertools
+import random
+import socket
+import struct
+import threading
+import time
+from typing import Callable
+
+from harness.cluster import Cluster, run_command
+
+TIMEOUT_S = 60
+FIRST_SERVER_PORT = 7000
+TCP_FASTOPEN_CONNECT = 30
+
+PortPair = tuple[int, int]  # The client's port and the server's.
+Ending = Callable[[socket.socket, socket.socket], None]
+
+
+def abort_connection(connection: socket.socket) -> None:
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    connection.close()
+
+
+def assert_delivery(sender: socket.socket, receiver: socket.socket) -> None:
+    sender.sendall(b"x")
+    assert receiver.recv(1) == b"x"
+
+
+def _close_in_turn(first: socket.socket, second: socket.socket) -> None:
+    first.sendall(bytes(5000))
+    first.close()
+    while second.recv(65536):
+        pass
+    second.close()
+
+
+def _close_both(first: socket.socket, second: socket.socket) -> None:
+    first.close()
+    second.close()
+
+
+def _abort_idle(first: socket.socket, _second: socket.socket) -> None:
+    abort_connection(first)
+
+
+def _abort_after_data(first: socket.socket, _second: socket.socket) -> None:
+    first.sendall(bytes(10_000))
+    abort_connection(first)
+
+
+def _send_to_closed_socket(first: socket.socket, second: socket.socket) -> None:
+    first.close()
+    with contextlib.suppress(ConnectionError):
+        second.sendall(bytes(31))
+    second.close()
+
+
+ENDINGS: list[Ending] = [_close_in_turn, _close_both, _abort_idle, _abort_after_data,
+                         _send_to_closed_socket]
+
+
+class Churn:
+    """Each thread connects to a listener of its own, and leaves some connections open."""
+
+    def __init__(self, cluster: Cluster, client_namespace: str, server_namespace: str,
+                 server_address: str, uses_fast_open: bool = False) -> None:
+        self._cluster = cluster
+        self._client_namespace = client_namespace
+        self._server_namespace = server_namespace
+        self._server_address = server_address
+        self._uses_fast_open = uses_fast_open
+        self._stop_event = threading.Event()
+        self._executor = concurrent.futures.ThreadPoolExecutor(max_workers=256)
+        self._futures: list[concurrent.futures.Future[int]] = []
+        # Each with its senders and receivers, in the order in which they are checked.
+        self._live_directions: list[tuple[socket.socket, socket.socket]] = []
+        self._kept_sockets: list[socket.socket] = []
+
+    def start(self, thread_count: int) -> None:
+        self._futures = [self._executor.submit(self._run_thread, index)
+                         for index in range(thread_count)]
+
+    def stop(self) -> int:
+        """Returns the number of connections. Raises the error of any that failed."""
+        self._stop_event.set()
+        return sum(future.result() for future in self._futures)
+
+    def close(self) -> None:
+        self._stop_event.set()
+        self._executor.shutdown()
+        for connection in itertools.chain(self._kept_sockets, *self._live_directions):
+            connection.close()
+
+    def list_dead_sessions(self) -> set[PortPair]:
+        """Those for which the client has no socket."""
+        with self._cluster.enter_namespace(self._client_namespace):
+            lines = run_command("ss", "-Htn", "exclude", "time-wait").stdout.splitlines()
+        open_pairs = {(_get_port(row[3]), _get_port(row[4])) for row in map(str.split, lines)}
+        sessions = self._cluster.run_json("session", "list")["sessions"]
+        return {(_get_port(session["inside"]), _get_port(session["remote"]))
+                for session in sessions} - open_pairs
+
+    def audit_live_connections(self) -> int:
+        """Returns the number of directions, each of which has delivered a byte."""
+        for batch in (self._live_directions[0::2], self._live_directions[1::2]):
+            list(self._executor.map(lambda pair: assert_delivery(*pair), batch))
+        return len(self._live_directions)
+
+    def _run_thread(self, index: int) -> int:
+        generator = random.Random(index)
+        listener = self._cluster.create_socket(self._server_namespace)
+        listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_FASTOPEN, 16)
+        listener.bind((self._server_address, FIRST_SERVER_PORT + index))
+        listener.listen()
+        listener.settimeout(TIMEOUT_S)
+        recent_sockets: collections.deque[socket.socket] = collections.deque()
+        with self._cluster.enter_namespace(self._client_namespace):
+            for count in itertools.count():
+                if self._stop_event.is_set():
+                    break
+                client, server = self._connect(listener, count)
+                if count % 8 == 0 and count < 64:
+                    self._keep_connection(client, server, generator)
+                    continue
+                generator.choice(ENDINGS)(*generator.sample([client, server], 2))
+                # The peer of an aborted socket stays open for a while, and sends nothing.
+                recent_sockets.extend([client, server])
+                while len(recent_sockets) > 32:
+                    recent_sockets.popleft().close()
+        self._kept_sockets.extend(recent_sockets)
+        return count
+
+    def _keep_connection(self, client: socket.socket, server: socket.socket,
+                         generator: random.Random) -> None:
+        directions = [(server, client), (client, server)]
+        if generator.random() < 0.5:
+            first, second = generator.sample([client, server], 2)
+            first.shutdown(socket.SHUT_WR)
+            directions = [(second, first)] * 2
+        self._live_directions.extend(directions)
+
+    def _connect(self, listener: socket.socket, count: int) -> tuple[socket.socket, socket.socket]:
+        request = struct.pack("I", count)
+        client = socket.socket()
+        client.settimeout(TIMEOUT_S)
+        client.setsockopt(socket.IPPROTO_TCP, TCP_FASTOPEN_CONNECT, self._uses_fast_open)
+        while (error := client.connect_ex(listener.getsockname())) == errno.EADDRNOTAVAIL:
+            time.sleep(0.05)  # Every port is in use, or in TIME-WAIT.
+        assert error == 0, errno.errorcode[error]
+        client.sendall(request)
+        while True:
+            # With SYN cookies, a retransmitted segment of an earlier connection opens another.
+            server = listener.accept()[0]
+            server.settimeout(TIMEOUT_S)
+            with contextlib.suppress(ConnectionError):
+                if server.recv(len(request)) == request:
+                    break
+            abort_connection(server)
+        assert_delivery(server, client)
+        return client, server
+
+
+def _get_port(endpoint: str) -> int:
+    return int(endpoint.rsplit(":", 1)[1])
