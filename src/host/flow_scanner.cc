@@ -18,6 +18,8 @@ constexpr int kMaxRetryDoublingCount = 3;
 // A VM that has ignored a RST shows it with a delayed ACK at the latest (RFC 9293 section 3.8.6.3).
 constexpr Duration kMaxAckDelay = 500ms;
 constexpr Duration kMaxSuspension = 10s;
+// The fault that loses a notice can also keep its session beyond the idle timeout.
+constexpr Duration kUnackedEntryExtension = 60s;
 
 Time ToTime(tunnel::CoarseTime time) { return Time(time * kTick); }
 
@@ -116,7 +118,8 @@ std::optional<Time> FlowScanner::CheckEntry(Time now, FlowIndex index) {
   const Time idle_start =
       packet_time + std::min<Duration>(outages_.GetDelay(packet_time),
                                        attachment.timeouts->outage_extension_ms * 1ms);
-  const Time expiry_time = idle_start + GetIdleTimeout(*attachment.timeouts, entry.id.protocol);
+  const Time expiry_time = idle_start + GetIdleTimeout(*attachment.timeouts, entry.id.protocol) +
+                           (entry.notice_count == 0 ? 0s : kUnackedEntryExtension);
   if (now >= expiry_time) return std::nullopt;
 
   const Duration timeout = GetNoticeTimeout(*attachment.timeouts, phase);

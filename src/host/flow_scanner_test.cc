@@ -112,6 +112,14 @@ TEST_F(FlowScannerTest, RepeatsANoticeUntilItsAckAlsoAfterARestart) {
   EXPECT_TRUE(RunFor(20s).empty());
 }
 
+TEST_F(FlowScannerTest, RepeatsANoticeForAMinuteAfterTheIdleTimeout) {
+  OpenAndResetConnection();
+  RunFor(650s);
+  EXPECT_FALSE(RunFor(5s).empty());
+  RunFor(10s);
+  EXPECT_EQ(GetEntryCount(), 0);
+}
+
 TEST_F(FlowScannerTest, LateAckErasesNoLaterConnection) {
   OpenAndResetConnection();
   const CloseNotice notice = ExpectNoticeAfter(10s);
