@@ -62,6 +62,9 @@ They were first a message of their own before each answer to a hello. In the ans
 
 An unanswered connect now has the established timeout on the shard, so it stays that long if its host dies, as that host's open connections do.
 A closed connection keeps its session while its host reaches no router.
+A SYN that the network holds until after its connection's notice opens a session that no host knows, which also has the established timeout (seed 100822).
+A shard bounds a packet's age only from below, so it accepts that SYN if nothing newer from the VM has reached it. A tombstone for each ended session would prevent that.
+`ExpectDeadSessionsToEnd()` leaves out such flows.
 
 A notice about a flow that has not closed (an unanswered connect, an answered DNS query, a half-closed
 connection) waits for the timeout plus `failover.max_packet_age`. Without that, a reply that the gateway

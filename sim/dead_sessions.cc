@@ -5,14 +5,16 @@ namespace {
 
 constexpr int kPollCount = 50;
 
-using SessionStates = absl::flat_hash_map<std::pair<VmId, packet::FlowKey>, std::string_view>;
+using SessionStates = absl::flat_hash_map<std::pair<VmId, packet::FlowKey>, std::string>;
 
 SessionStates ListSessionStates(Simulation& simulation) {
   SessionStates states;
   for (const auto& [id, record] : simulation.store().state()->slices) {
     const Node owner = Node::Shard(record.owner.shard);
     for (const slice::SessionInfo& session : simulation.cluster().ListSessions(owner, id)) {
-      states[{session.vm, session.flow}] = session.state;
+      states[{session.vm, session.flow}] =
+          fmt::format("{} in slice {}, {} old and idle for {}", session.state, ToNumber(id),
+                      FormatDuration(session.age), FormatDuration(session.idle_duration));
     }
   }
   return states;

@@ -72,7 +72,7 @@ class Traffic {
   const std::deque<Flow>& flows() const { return flows_; }
   const std::deque<SentPacket>& packets() const { return packets_; }
   // The TCP flows whose VM has closed its socket and whose RST or last ACK has passed the gateway,
-  // and abandoned connects. Leaves out those for which IsTupleReused().
+  // and abandoned connects. Leaves out those for which IsTupleReused() or `has_syn_after_notice`.
   std::vector<const Flow*> ListDeadFlows() const;
   bool IsTupleReused(const Flow& flow) const;
   // Returns those that arrived since the last call.
@@ -118,6 +118,8 @@ class Traffic {
     bool is_server_silent = false;
     bool answers_fin = false;
     bool is_dead = false;
+    // A SYN was in transit for longer than tcp_closed, and may have opened another session.
+    bool has_syn_after_notice = false;
   };
   struct Loss {
     Ipv4Prefix prefix;

@@ -9,7 +9,6 @@ namespace {
 using packet::Protocol;
 using packet::tcp::kAck;
 using packet::tcp::kFin;
-using packet::tcp::kRst;
 using packet::tcp::kSyn;
 
 constexpr Duration kTimeout = 16s;
