@@ -24,6 +24,8 @@ TEST(AdmissionRecoveryTest, WaitingFlowsDoNotWaitForPacedQuotaReports) {
   sim.RunFor(1s);
 
   EXPECT_LE(sim.GetMaxPacketDelay(0), kTimeWithoutBuddy + 150ms);
+  // Only the flows that were opened before the routers left the crashed owner.
+  EXPECT_LE(sim.traffic().CountPacketsLostAtFailures(), kTenantCount * 10ms / kTimeWithoutBuddy);
 }
 
 }  // namespace

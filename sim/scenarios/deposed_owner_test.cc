@@ -98,6 +98,25 @@ TEST_F(DeposedOwnerTest, FirstFlowOfTheNewOwnerSurvivesItsCrash) {
   sim_.AuditAllFlows();
 }
 
+TEST_F(DeposedOwnerTest, ReusedTupleSurvivesAReturnToTheOwnerThatHasEndedItsSession) {
+  FlowSpec spec = sim_.MakeFlowSpec();
+  spec.inside_port = 40'000;
+  const Flow& first_flow = sim_.ConnectFlow(spec);
+  const Duration closed_timeout = nat::IdleTimeouts().tcp_closed;
+  sim_.traffic().ResetFlow(first_flow, Side::kVm);
+  sim_.RunFor(closed_timeout - 100ms);
+  ASSERT_TRUE(sim_.RunUntil([&] { return GetStateOnA(first_flow) != "active"; }, 2s, 100us));
+  DeposeOwner(BlockCommits(/*are_records_applied=*/false));
+
+  const Flow& second_flow = sim_.traffic().OpenFlow(spec);
+  ASSERT_TRUE(sim_.RunUntil([&] { return second_flow.is_established; }, 1s));
+  sim_.cluster().CrashNode(kShardB);
+  sim_.RunFor(1s);
+  sim_.cluster().StartNode(kShardB);
+  sim_.RunFor(3 * closed_timeout);
+  EXPECT_TRUE(sim_.AuditFlow(second_flow));
+}
+
 TEST_F(DeposedOwnerTest, HandoffWaitsForTheSnapshot) {
   DeposeOwner(BlockCommits(/*are_records_applied=*/false));
   ASSERT_TRUE(sim_.RunUntil([&] { return sim_.GetOwner(kSlice) == kShardA; }, 3s));

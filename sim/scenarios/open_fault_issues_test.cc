@@ -34,7 +34,8 @@ TEST(OpenFaultIssuesTest, FlowIsAdmittedDuringASlowSnapshot) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_admitted), "is_admitted");
 }
 
-TEST(OpenFaultIssuesTest, RouterProcessThatRestartsAtOnceLosesNoReply) {
+// Expects that no reply is lost unless it was sent while the router was down.
+int CountRepliesLostInARouterRestart(bool loses_machine) {
   constexpr Duration kRestartDuration = 5ms;
   OwnershipScenario sim;
   // The border router selects a router by a reply's addresses.
@@ -48,7 +49,11 @@ TEST(OpenFaultIssuesTest, RouterProcessThatRestartsAtOnceLosesNoReply) {
   };
   send_replies(50ms);
   const Time crash_time = sim.now();
-  sim.cluster().KillProcess(Node::Router(0));
+  if (loses_machine) {
+    sim.cluster().CrashNode(Node::Router(0));
+  } else {
+    sim.cluster().KillProcess(Node::Router(0));
+  }
   send_replies(kRestartDuration);
   sim.cluster().StartNode(Node::Router(0));
   send_replies(500ms);
@@ -57,10 +62,19 @@ TEST(OpenFaultIssuesTest, RouterProcessThatRestartsAtOnceLosesNoReply) {
   for (const SentPacket& packet : sim.traffic().packets()) {
     if (packet.delivery_time != kNever) continue;
     ++lost_count;
-    ASSERT_GE(ToMilliseconds(packet.send_time - crash_time), 0);
-    ASSERT_LT(ToMilliseconds(packet.send_time - crash_time), ToMilliseconds(kRestartDuration));
+    EXPECT_GE(ToMilliseconds(packet.send_time - crash_time), 0);
+    EXPECT_LT(ToMilliseconds(packet.send_time - crash_time), ToMilliseconds(kRestartDuration));
   }
-  EXPECT_EQ(lost_count, 0);
+  return lost_count;
+}
+
+TEST(OpenFaultIssuesTest, RouterProcessThatRestartsAtOnceLosesNoReply) {
+  EXPECT_EQ(CountRepliesLostInARouterRestart(/*loses_machine=*/false), 0);
+}
+
+TEST(OpenFaultIssuesTest, RouterMachineThatRestartsAtOnceLosesNoReply) {
+  const int lost_count = CountRepliesLostInARouterRestart(/*loses_machine=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
 }
 
 // A VM sends 2,500 packets/s while its host agent is paused for 400 ms. The host's link carries

@@ -1,8 +1,11 @@
 // No packet counts as refused if a copy of it reaches the server (P4). Each test makes a router or
 // a buddy replay first packets that have also arrived, and would give the two different results.
 
+#include <gtest/gtest-spi.h>
+
 #include "sim/delivery_checker.h"
 #include "sim/scenarios/ownership_scenario.h"
+#include "tunnel/datagram.h"
 
 namespace shardnat::sim {
 namespace {
@@ -130,6 +133,39 @@ TEST(RefusedCopyTest, LateOriginalsAloneAreRefused) {
     EXPECT_EQ(sim.cluster().refused_flows().size(), kHostCount);
     for (const Flow& flow : sim.traffic().flows()) EXPECT_EQ(flow.refusal_count, 1);
   }
+}
+
+// The owner refuses a datagram. Its copy stays on the network for `copy_delay`, at whose start a
+// second datagram opens the session.
+bool IsRefusedDatagramDelivered(Duration copy_delay) {
+  OwnershipScenario sim({.router_count = 1});
+  sim.administrator().SetTenantSettings(TenantId{1}, {.session_cap = 0});
+  sim.RunFor(100ms);
+  const auto is_copy = [](const Message& message) {
+    return !GetTunneledPacket(message.datagram).empty() &&
+           tunnel::ReadHeader<tunnel::HopHeader>(message.datagram).value().IsCopy();
+  };
+  const auto copies = sim.network().HoldMessages({.from = {kAllRouters}, .filter = is_copy});
+  const auto echoes = sim.network().DropMessages({.from = {kShardA}, .to = {kAllRouters}});
+  const Flow& flow = sim.traffic().OpenFlow(sim.MakeFlowSpec(Protocol::kUdp));
+  EXPECT_TRUE(sim.WaitForMatch(copies));
+  sim.network().RemoveRule(echoes);
+  sim.administrator().SetTenantSettings(TenantId{1}, {});
+  sim.RunFor(5ms);
+  sim.traffic().SendPacket(flow, Side::kVm);
+  sim.RunFor(copy_delay - 5ms);
+  EXPECT_TRUE(flow.public_endpoint);
+  sim.network().RemoveRule(copies);
+  sim.RunFor(1s);
+  EXPECT_EQ(sim.cluster().refused_flows().size(), 1);
+  return sim.traffic().packets().front().delivery_time != kNever;
+}
+
+TEST(RefusedCopyTest, CopyThatTheNetworkDelaysUsesNoLaterSession) {
+  EXPECT_FALSE(IsRefusedDatagramDelivered(/*copy_delay=*/45ms));
+  // A known issue: a copy's age omits its time on the network.
+  const bool is_delivered = IsRefusedDatagramDelivered(/*copy_delay=*/200ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_delivered), "is_delivered");
 }
 
 // D gets the session in its snapshot, and its acks commit it too late for the original. Its lease

@@ -7,6 +7,12 @@ namespace {
 
 constexpr SliceId kSlice{0};
 
+int64_t CountDataSegments(Scenario& sim) {
+  return std::ranges::count_if(CollectRawPackets(sim), [](const RawPacket& received) {
+    return !packet::ParsePacket(received.bytes).GetPayload().empty();
+  });
+}
+
 // Whether the server gets a copy of the request of a connection that has ended with two FINs, or
 // with the server's RST. With SYN cookies it would accept the connection again from that copy.
 bool IsRequestReplayed(bool is_reset_by_server) {
@@ -43,6 +49,28 @@ TEST(TcpReplayTest, RouterReplaysNoRequestOfAClosedConnection) {
 
 TEST(TcpReplayTest, RouterReplaysNoRequestThatTheServerHasReset) {
   EXPECT_FALSE(IsRequestReplayed(/*is_reset_by_server=*/true));
+}
+
+TEST(TcpReplayTest, HostReplaysNoUnacknowledgedRequestOfAnAbortedConnection) {
+  uint64_t replay_count = 0;
+  for (const Node router : {Node::Router(0), Node::Router(1)}) {  // The VM's host uses one.
+    Scenario sim;
+    FlowSpec spec = sim.PlaceOnSlice({sim.GetVm(), packet::Protocol::kTcp}, kSlice);
+    spec.inside_port = 40'000;
+    RawFlow flow(sim, spec);
+    sim.RunFor(200ms);
+    // The router forwards every segment, but confirms none.
+    sim.network().DropMessages({.from = {router}, .to = {kAllHosts}});
+    for (const packet::PacketSpec& segment :
+         {packet::PacketSpec{.sequence = 1, .ack = 1, .payload = "request"},
+          {.tcp_flags = packet::tcp::kRst | packet::tcp::kAck, .sequence = 8, .ack = 1}}) {
+      flow.SendPacket(Side::kVm, flow.BuildPacket(Side::kVm, segment));
+    }
+    sim.RunFor(500ms);
+    replay_count += sim.cluster().GetCounter(kAllHosts, "host.link.frames_replayed");
+    EXPECT_EQ(CountDataSegments(sim), 1);
+  }
+  EXPECT_GE(replay_count, 2);
 }
 
 // The VM sends data, which is not the connection's first, and its FIN to a crashed owner.
@@ -190,6 +218,26 @@ TEST(TcpReplayTest, ReplayedRepliesCauseFewerThanThreeDuplicateAcks) {
   EXPECT_GE(result.withheld_copy_count, 5);
   EXPECT_EQ(result.duplicate_ack_count, result.copy_count);
   EXPECT_LT(result.duplicate_ack_count, 3);
+}
+
+TEST(TcpReplayTest, OriginalsThatFollowTheirCopiesCauseFewerThanThreeDuplicateAcks) {
+  Scenario sim;
+  FlowSpec spec = sim.PlaceOnSlice({sim.GetVm(), packet::Protocol::kTcp}, kSlice);
+  spec.inside_port = 40'000;
+  RawFlow flow(sim, spec);
+  sim.RunFor(200ms);
+  const auto originals =
+      sim.network().HoldMessages({.from = {kAllRouters}, .to = {sim.GetOwner(kSlice)}});
+  for (uint32_t sequence = 1; sequence <= 5; ++sequence) {
+    flow.SendPacket(
+        Side::kServer,
+        flow.BuildPacket(Side::kServer, {.sequence = sequence, .ack = 1, .payload = "x"}));
+  }
+  sim.RunFor(10ms);
+  EXPECT_EQ(CountDataSegments(sim), 5);
+  flow.ExchangePacket(Side::kVm, {.sequence = 1, .ack = 6});
+  sim.network().RemoveRule(originals);
+  EXPECT_LE(CountDataSegments(sim), 1);
 }
 
 }  // namespace
