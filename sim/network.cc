@@ -113,6 +113,16 @@ void Network::RemoveAllRules() {
   while (!rules_.empty()) RemoveRule(rules_.begin()->first);
 }
 
+bool Network::CanLoseDatagramsBetween(Node first, Node second) const {
+  return std::ranges::any_of(rules_, [&](const auto& entry) {
+    const Rule& rule = entry.second;
+    return (rule.holds_messages || rule.impairment.loss_probability > 0 || rule.bottleneck) &&
+           rule.selector.channel.value_or(Channel::kDatagram) == Channel::kDatagram &&
+           (SelectsDirection(rule.selector, first, second) ||
+            SelectsDirection(rule.selector, second, first));
+  });
+}
+
 bool Network::HasRuleBetween(Node first, Node second) const {
   return std::any_of(rules_.begin(), rules_.end(), [&](const auto& entry) {
     const Selector& selector = entry.second.selector;

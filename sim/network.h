@@ -77,6 +77,8 @@ class Network {
 
   // Whether a rule can select a message between the two nodes, in either direction.
   bool HasRuleBetween(Node first, Node second) const;
+  // Considers only the rules that drop or hold datagrams.
+  bool CanLoseDatagramsBetween(Node first, Node second) const;
   // How many messages the rule has selected.
   uint64_t GetMatchCount(RuleId id) const { return rules_.at(id).match_count; }
 

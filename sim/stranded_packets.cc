@@ -38,7 +38,7 @@ void StrandedPackets::RecordPacket(PacketId id) {
 }
 
 bool StrandedPackets::HasFailed(const Hop& hop) const {
-  const auto is_cut = [&](Node peer) { return network_.HasRuleBetween(hop.to, peer); };
+  const auto is_cut = [&](Node peer) { return network_.CanLoseDatagramsBetween(hop.to, peer); };
   return !cluster_.IsResponsive(hop.to) ||
          cluster_.GetWorker(hop.to).run_number() != hop.run_number ||
          std::ranges::any_of(cluster_.GetNodes(), is_cut);

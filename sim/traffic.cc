@@ -80,9 +80,11 @@ void Traffic::RecordStrandedPacket(PacketId id, Time replica_start_time) {
   constexpr Duration kSessionStartDuration = Duration(fastpath::kCopyCommitMarginNs) + 30ms;
   SentPacket& packet = packets_[id];
   const Flow& flow = *packet.flow;
-  const bool is_session_new =
-      flow.key.protocol == Protocol::kTcp || packet.send_time >= packet.flow_end_time ||
-      packet.send_time - kSessionStartDuration < std::max(flow.admission_time, replica_start_time);
+  const bool is_replica_new = replica_start_time <= packet.send_time &&
+                              packet.send_time - kSessionStartDuration < replica_start_time;
+  const bool is_session_new = flow.key.protocol == Protocol::kTcp ||
+                              packet.send_time >= packet.flow_end_time || is_replica_new ||
+                              packet.send_time - kSessionStartDuration < flow.admission_time;
   packet.needs_retry |= packet.is_first_data || (packet.can_open_session && is_session_new);
 }
 

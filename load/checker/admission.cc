@@ -129,7 +129,8 @@ void MeasureFirstPackets(const ObservedRun& run, const std::vector<bool>& is_eli
     if (!is_eligible[index++]) continue;
     delays_by_second[flow.start / 1s].push_back(GetFirstPacketDelayMs(flow));
     verdict.GetTimelinePoint(flow.start).lost_first_packet_count += flow.has_lost_first_packet;
-    if (!run.IsSteady(flow.start) || run.IsInFlightAtFault(flow, flow.start)) continue;
+    const bool is_stranded = flow.has_lost_first_packet && run.IsInFlightAtFault(flow, flow.start);
+    if (!run.IsSteady(flow.start) || is_stranded) continue;
     steady_delays.push_back(GetFirstPacketDelayMs(flow));
     if (flow.has_lost_first_packet) {
       verdict.CountViolation(Metric::kSteadyFirstPacketLossFraction,

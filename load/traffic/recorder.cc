@@ -114,7 +114,10 @@ std::optional<Recorder::Delivery> Recorder::RecordVmReception(Micros now, uint32
 
 std::optional<Recorder::Delivery> Recorder::RecordServerReception(const ServerArrival& arrival) {
   const PacketFields& fields = arrival.fields;
-  if (fields.tag == PacketTag()) return std::nullopt;  // DecodedPacket::Kind::kBareAck.
+  if (fields.tag == PacketTag()) {  // DecodedPacket::Kind::kBareAck.
+    RecordDefect(arrival.time, PacketDefect::kDuplicate, kNoVm, fields);
+    return std::nullopt;
+  }
   if (!CheckRecipient(arrival.time, kNoVm, fields)) return std::nullopt;
   const StrayPacket stray{arrival.time, fields.tag.flow, fields.source};
   Transmission* transmission = FindTransmission(fields.tag);
@@ -257,7 +260,8 @@ std::optional<Recorder::Delivery> Recorder::RecordDelivery(Micros time, const Pa
   if (fields != expected) {
     // A gateway removes the FIN from the copy of a connection's first segment after the handshake.
     if (message.IsFirstData()) expected.tcp_flags &= ~kTcpFin;
-    if (fields != expected) RecordDefect(time, PacketDefect::kCorrupted, recipient_vm, fields);
+    RecordDefect(time, fields == expected ? PacketDefect::kDuplicate : PacketDefect::kCorrupted,
+                 recipient_vm, fields);
     return std::nullopt;
   }
   if (std::exchange(transmission.is_delivered, true)) {

@@ -17,8 +17,8 @@ struct SeedPlan {
   bool has_single_faults = false;
   // Whether a crash may destroy the last replica of a slice.
   bool allows_double_loss = false;
-  // Few enough ports to force their reuse, so that any new flow may be refused.
   bool has_small_tables = false;  // The fast path's, so that flows are refused for them.
+  // Few enough ports to force their reuse, so that any new flow may be refused.
   bool has_scarce_ports = false;
   // Whether TCP's idle timeout is short, and the run ends by waiting for every session to expire.
   bool expires_all_sessions = false;

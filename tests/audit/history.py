@@ -64,6 +64,13 @@ class History:
                    for before, after in self.list_sample_pairs(start_time, end_time)
                    if prefix in before.slices and prefix in after.slices)
 
+    def list_owners(self, flow: Flow, start_time: float, end_time: float) -> set[str]:
+        """Returns the owners of the flow's slice in the samples around the interval."""
+        prefix = self.find_slice(flow.bindings[0].public_endpoint)
+        return {status.slices[prefix]["owner"]
+                for pair in self.list_sample_pairs(start_time, end_time) for status in pair
+                if prefix in status.slices}
+
     def list_sample_pairs(self, start_time: float, end_time: float) -> list[tuple[Status, Status]]:
         """Returns each two consecutive samples that enclose a part of the interval."""
         return [(before, after) for before, after in itertools.pairwise(self.list_records(Status))

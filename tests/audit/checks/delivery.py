@@ -75,7 +75,9 @@ def _is_stranded(history: History, flow: Flow, side: str, sent: Transmission) ->
     time = sent.send_time
     return (side == CLIENT
             and any(0 <= time - binding.start_time < _NEW_SESSION_S for binding in flow.bindings)
-            and any(action.effect == Effect.REFUSAL and abs(time - action.time) < _INJECTION_S
+            and any(action.effect == Effect.REFUSAL and action.name != "resume"
+                    and -_NEW_SESSION_S < time - action.time < _INJECTION_S
+                    and action.target in history.list_owners(flow, action.time, time + _INJECTION_S)
                     for action in history.list_records(Action))
             and history.has_changed_owner(flow, time, time + _INJECTION_S))
 

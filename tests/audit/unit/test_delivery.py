@@ -88,3 +88,11 @@ def test_crash_of_the_owner_loses_only_the_earliest_datagrams(run, side, start_t
     run.add_status(11, epoch=epoch)
     run.add_message(run.add_flow(start_time), side, 10, None)
     assert ("packet_loss" in run.list_failed_checks()) == bool(expected)
+
+
+@pytest.mark.parametrize("target, fault_time", [("shard-2", 10), ("shard-0", 10.3)])
+def test_crash_of_another_shard_or_a_later_one_excuses_no_datagram(run, target, fault_time):
+    run.add_action(fault_time, fault_time + 0.1, "crash", Effect.REFUSAL, target)
+    run.add_status(11, epoch=2)
+    run.add_message(run.add_flow(9.95), CLIENT, 10, None)
+    assert "packet_loss" in run.list_failed_checks()
