@@ -1,4 +1,4 @@
-# Prometheus alerting rules. docs/monitoring.md says how to respond to each.
+# Prometheus alerting rules. docs/troubleshooting.md says how to respond to each.
 groups:
   - name: shardnat
     rules:
@@ -101,7 +101,7 @@ groups:
         expr: max by (node) (shardnat_xdp_enabled) == 0
         labels: {severity: info}
         annotations:
-          summary: "{{ $labels.node }} runs without XDP."
+          summary: "{{ $labels.node }} bypasses XDP, so its workers carry the packets."
 
       - alert: ShardnatRouterImpaired
         expr: max by (node) (shardnat_router_impaired) == 1

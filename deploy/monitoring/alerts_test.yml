@@ -220,7 +220,8 @@ tests:
         eval_time: 12m
         exp_alerts:
           - exp_labels: {severity: info, node: shard-2}
-            exp_annotations: {summary: shard-2 runs without XDP.}
+            exp_annotations:
+              summary: "shard-2 bypasses XDP, so its workers carry the packets."
 
   # Both replicas of one slice stay down from minute 2, and the last shard from minute 121.
   - interval: 1m

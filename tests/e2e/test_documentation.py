@@ -1,5 +1,6 @@
 """The reference pages list exactly the keys, metrics, drop reasons and options that exist."""
 
+import fnmatch
 import re
 
 import pytest
@@ -43,10 +44,15 @@ def test_configuration_keys_match_the_reference():
     assert list_table_entries(read_files("docs/configuration.md")) == keys
 
 
-def test_metrics_and_alerts_match_the_reference():
+def test_metrics_match_the_reference():
     metrics = re.findall(r'\{"\w+", "(\w+)",', read_files("src/metrics/exposition.cc"))
+    assert list_table_entries(read_files("docs/monitoring.md")) == set(metrics)
+
+
+def test_alerts_match_the_troubleshooting_guide():
     alerts = re.findall(r"alert: (\w+)", read_files("deploy/monitoring/alerts.yml"))
-    assert list_table_entries(read_files("docs/monitoring.md")) == {*metrics, *alerts}
+    entries = list_table_entries(read_files("docs/troubleshooting.md"))
+    assert {entry for entry in entries if entry.startswith("Shardnat")} == set(alerts)
 
 
 def test_drop_and_refusal_reasons_match_the_reference(cluster):
@@ -76,15 +82,24 @@ def test_usage_error_has_the_documented_exit_code(command, tmp_path):
 
 
 def test_relative_links_resolve():
+    broken_links = []
     for page in PAGES:
         for link in re.findall(r"\]\((?!https?:)(.+?)\)", page.read_text()):
             name, _, anchor = link.partition("#")
             target = page.parent / name if name else page
-            assert target.exists() and (not anchor or anchor in list_anchors(target)), (page, link)
+            if not target.exists() or (anchor and anchor not in list_anchors(target)):
+                broken_links.append(f"{page.name}: {link}")
+    assert not broken_links, "\n".join(broken_links)
 
 
-def test_guarantees_name_existing_tests():
-    text = read_files("docs/guarantees.md")
-    sources = read_files("sim/scenarios/*.cc") + read_files("tests/e2e/test_*.py")
-    for name in re.findall(r"`(?:\w+Test\.(?=\w)|(?=test_))(\w+)`", text):
-        assert re.search(rf"\b{name}\b", sources), name
+@pytest.mark.parametrize("pattern", ["README.md", "docs/*.md"])
+def test_pages_name_existing_tests(pattern):
+    """A name is SuiteTest, SuiteTest.Case, test_case or test_file.py, and may have wildcards."""
+    cpp_sources = "".join(read_files(f"{name}/**/*_test.cc") for name in ("src", "sim", "load"))
+    cases = re.findall(r"^TEST(?:_F|_P)?\(\s*(\w+),\s*(\w+)\)", cpp_sources, re.MULTILINE)
+    tests = {suite for suite, _ in cases} | {f"{suite}.{case}" for suite, case in cases}
+    tests |= set(re.findall(r"^def (test_\w+)", read_files("tests/**/test_*.py"), re.MULTILINE))
+    tests |= {path.stem for path in REPOSITORY.glob("tests/**/test_*.py")}
+    names = re.findall(r"(?:`|::)(\w+Test\b(?:\.[\w*]+)?|test_[\w*]+)", read_files(pattern))
+    unknown_names = [name for name in names if not fnmatch.filter(tests, name)]
+    assert not unknown_names, "\n".join(unknown_names)
