@@ -124,7 +124,10 @@ ScaleResult RunAtScale(const ScaleOptions& options) {
   for (const auto& [id, record] : state->slices) {
     if (ToNumber(record.native_shard) >= options.shards_per_failure_domain) continue;
     const Vm vm = simulation.GetVm(1, ToNumber(id) % options.host_count);
-    simulation.ConnectFlow(simulation.PlaceOnSlice({vm}, id));
+    // Only data after a connection's first is replayed.
+    const Flow& flow = simulation.ConnectFlow(simulation.PlaceOnSlice({vm}, id));
+    for (const Side side : {Side::kVm, Side::kServer})
+      SHARDNAT_CHECK(simulation.ProbeFlow(flow, side));
   }
   result.domain_loss = MeasurePhase(simulation, "a lossless recovery",
                                     [&] { return LoseFailureDomain(simulation, result); });

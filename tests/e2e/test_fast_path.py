@@ -18,6 +18,8 @@ from harness.traffic import select_flows
 MESSAGE_INTERVAL_S = 0.02
 CONNECT_INTERVAL_S = 0.004
 VICTIM = "shard-0"
+# Routers leave a paused shard after 60 ms.
+MAX_DETECTION_S = 0.1
 
 
 @pytest.fixture
@@ -68,7 +70,8 @@ def test_clients_reach_servers(cluster, traffic, tmp_path):
 
 @pytest.mark.parametrize("fault, recovery",
                          [("crash", "start"), ("kill", "start"), ("pause", "resume")])
-def test_shard_fault_loses_no_packet_and_fails_no_connect(cluster, traffic, fault, recovery):
+def test_shard_fault_loses_no_packet_and_fails_no_connect(cluster, traffic, fault, recovery,
+                                                          record_property):
     status = cluster.get_status()
     old_flows = traffic.open_flows(48, MESSAGE_INTERVAL_S)
     assert {flow.protocol for flow in select_flows(status, old_flows, owner=VICTIM)} == {
@@ -79,17 +82,29 @@ def test_shard_fault_loses_no_packet_and_fails_no_connect(cluster, traffic, faul
         connects = executor.submit(open_flows_until, traffic, stop_event)
         try:
             time.sleep(0.2)
+            command_start = time.monotonic()
             cluster.run("cluster", fault, VICTIM)
+            command_end = time.monotonic()
             time.sleep(0.5)
         finally:
             stop_event.set()
     cluster.wait_until_healthy(without=[VICTIM])
-    # The audit also fails if the first datagram of a new UDP flow was lost.
+    traffic.wait_until_established(traffic.flows)
+    # A first packet that was in flight to the victim, or waited there, is retried after 1 s.
+    stranded_flows = [
+        flow for flow in select_flows(status, connects.result(), owner=VICTIM)
+        if flow.connect_time_s >= 1
+        and command_start - MAX_DETECTION_S < flow.start_time < command_end + MAX_DETECTION_S]
+    record_property("stranded_flow_count", len(stranded_flows))
+    assert len(stranded_flows) <= MAX_DETECTION_S / CONNECT_INTERVAL_S
+    for flow in stranded_flows:
+        flow.outbound.missing.discard(0)
+    # The audit also fails if the first datagram of any other new UDP flow was lost.
     traffic.audit_flows(allow_loss=False)
     # A lost SYN-ACK counts here too. A server's own count includes its answers to replayed SYNs.
     retransmission_count = sum(count_syn_retransmissions(cluster, vm)
                                for vm in cluster.get_vm_names())
-    assert retransmission_count == 0
+    assert retransmission_count == sum(flow.protocol == "tcp" for flow in stranded_flows)
     assert select_flows(status, connects.result(), owner=VICTIM)
 
     cluster.run("cluster", recovery, VICTIM)
@@ -103,17 +118,24 @@ def test_resumed_shard_sends_no_old_packet(cluster):
     server.bind(("", 0))
     clients = [cluster.create_socket("vm-1-0", socket.SOCK_DGRAM) for _ in range(48)]
 
-    def exchange_messages(message):
-        for index, client in enumerate(clients):  # The server's address selects the slice.
-            client.sendto(message, (f"203.0.113.{index}", server.getsockname()[1]))
-        sources = set()
-        while len(sources) < len(clients):
-            sources.add(server.recvfrom(100)[1])
+    def send_messages(first_index=0):
+        for index in range(first_index, len(clients)):  # The server's address selects the slice.
+            clients[index].sendto(bytes([index]), (f"203.0.113.{index}", server.getsockname()[1]))
 
-    exchange_messages(b"before the pause")
+    def receive_messages(indexes):
+        pending = set(indexes)
+        while pending:
+            pending.discard(server.recv(100)[0])
+
+    send_messages()
+    receive_messages(range(48))
     clients += [cluster.create_socket("vm-1-0", socket.SOCK_DGRAM) for _ in range(48)]
     stop_idle_process(cluster.describe_node(VICTIM)["pid"])
-    exchange_messages(b"during the pause")
+    send_messages()
+    receive_messages(range(48))
+    time.sleep(0.5)
+    send_messages(first_index=48)  # Some first datagrams wait at the paused shard.
+    receive_messages(range(48, 96))
     time.sleep(1.5)  # Longer than failover.max_packet_age.
     server.setblocking(False)
     with contextlib.suppress(BlockingIOError):
