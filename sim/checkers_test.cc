@@ -55,7 +55,7 @@ class CheckersTest : public testing::Test, public Gateway {
   const nat::Settings settings_{};
   World world_{1};
   SafetyChecker safety_{world_, settings_};
-  Traffic traffic_{world_, *this, safety_, settings_};
+  Traffic traffic_{world_, *this, safety_, settings_, /*max_packet_age=*/0s};
   DeliveryChecker deliveries_{world_, traffic_, 1s};
   PacketBuffer last_packet_;
 };

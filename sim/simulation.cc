@@ -24,7 +24,8 @@ Simulation::Simulation(const Options& options)
                 [this] { replica_checker_.ObserveCrash(); }}),
       administrator_(*this, store_, cluster_),
       safety_checker_(*this, GetGuaranteedTimeouts(options)),
-      traffic_(*this, cluster_, safety_checker_, GetGuaranteedTimeouts(options)),
+      traffic_(*this, cluster_, safety_checker_, GetGuaranteedTimeouts(options),
+               options.shard.link.max_packet_age),
       replica_checker_(*this, cluster_, traffic_) {
   network_.SetArrivalObserver(
       std::bind_front(&TransitChecker::RecordDatagram, &cluster_.transit_checker()));

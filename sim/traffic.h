@@ -45,12 +45,14 @@ class Gateway {
 class Traffic {
  public:
   // `settings` are the gateway's, in true time.
-  Traffic(World& world, Gateway& gateway, SafetyChecker& checker, const nat::Settings& settings)
+  Traffic(World& world, Gateway& gateway, SafetyChecker& checker, const nat::Settings& settings,
+          Duration max_packet_age)
       : world_(world),
         gateway_(gateway),
         checker_(checker),
         timeouts_(settings.timeouts),
-        time_wait_duration_(settings.timeouts.tcp_opening) {}
+        time_wait_duration_(settings.timeouts.tcp_opening),
+        notice_delay_(std::max(settings.timeouts.tcp_closed, max_packet_age)) {}
 
   // Sends the flow's first packet. The reference stays valid and shows later observations.
   const Flow& OpenFlow(const FlowSpec& spec);
@@ -118,7 +120,7 @@ class Traffic {
     bool is_server_silent = false;
     bool answers_fin = false;
     bool is_dead = false;
-    // A SYN was in transit for longer than tcp_closed, and may have opened another session.
+    // A SYN was in transit for longer than `notice_delay_`, and may have opened another session.
     bool has_syn_after_notice = false;
   };
   struct Loss {
@@ -144,6 +146,7 @@ class Traffic {
   SafetyChecker& checker_;
   nat::IdleTimeouts timeouts_;
   Duration time_wait_duration_;
+  Duration notice_delay_;  // The least time from a close to its notice.
   std::function<void(const Flow&)> admission_handler_;
 
   std::deque<Flow> flows_;

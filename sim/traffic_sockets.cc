@@ -47,7 +47,7 @@ void Traffic::UpdateSocket(const SentPacket& sent, const packet::PacketView& seg
   const Side receiver = sent.sender == Side::kVm ? Side::kServer : Side::kVm;
   Connection& connection = connections_[flow.index];
   TcpEndpoint& endpoint = GetTcpEndpoint(flow, receiver);
-  if (sent.can_open_session && connection.is_dead && now - sent.send_time > timeouts_.tcp_closed) {
+  if (sent.can_open_session && connection.is_dead && now - sent.send_time > notice_delay_) {
     connection.has_syn_after_notice = true;
     ++world_.counters()["syns_after_notices"];
   }

@@ -1,5 +1,7 @@
 // Hosts' close notices on their way to a session, and their effect on tenants' caps.
 
+#include <gtest/gtest-spi.h>
+
 #include "sim/scenarios/ownership_scenario.h"
 #include "sim/scenarios/raw_flow.h"
 
@@ -136,6 +138,41 @@ TEST(CloseNoticeTest, ReplyInTransitAtTheTimeoutKeepsItsSession) {
   sim.RunFor(5s);
   ASSERT_EQ(sim.traffic().TakeRawPackets().size(), 1);
   EXPECT_TRUE(flow.IsTranslated(Side::kServer, message));
+}
+
+// The network holds a SYN until `delay` after the reset of the connection that its retransmission
+// has opened.
+size_t CountSessionsAfterLateSyn(Duration delay, bool has_crash) {
+  Options options;
+  options.shard.slice.nat.timeouts.tcp_closed = 300ms;
+  OwnershipScenario sim(options);
+  bool is_first = true;
+  const auto is_first_packet = [&](const Message& message) {
+    return ContainsFrame(message.datagram, FrameType::kOutbound) && std::exchange(is_first, false);
+  };
+  const auto rule = sim.network().HoldMessages({.from = {kAllHosts}, .filter = is_first_packet});
+  const Flow& flow = sim.traffic().OpenFlow(sim.MakeFlowSpec());
+  sim.traffic().SendPacket(flow, Side::kVm);
+  EXPECT_TRUE(sim.RunUntil([&] { return flow.is_established; }, 100ms));
+  sim.traffic().ResetFlow(flow, Side::kVm);
+  sim.RunFor(delay - 100ms);
+  // No message of the VM tells the next owner that the SYN is old.
+  const auto messages = sim.network().DropMessages(SelectMessages(tunnel::MessageType::kHello));
+  if (has_crash) sim.cluster().CrashNode(kShardA);
+  sim.RunFor(100ms);
+  sim.network().RemoveRule(rule);
+  sim.RunFor(10ms);
+  sim.network().RemoveRule(messages);
+  sim.RunFor(2 * nat::IdleTimeouts().tcp_opening);
+  return CountAllSessions(sim);
+}
+
+TEST(CloseNoticeTest, SynThatArrivesAfterItsNoticeLeavesNoSession) {
+  EXPECT_EQ(CountSessionsAfterLateSyn(800ms, /*has_crash=*/true), 0);
+  EXPECT_EQ(CountSessionsAfterLateSyn(1500ms, /*has_crash=*/false), 0);
+  // A known issue: the shard does not remember the notice, and no host knows the new session.
+  const size_t session_count = CountSessionsAfterLateSyn(1500ms, /*has_crash=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(session_count, 0), "session_count");
 }
 
 TEST(CloseNoticeTest, LateNoticeEndsNoLaterConnectionOrQuery) {
