@@ -25,14 +25,18 @@ class alignas(64) AdmissionCredits {
   static constexpr uint32_t kMinTenantShare = 16;
 
   bool TryTakeCredit(TenantId tenant) {
-    const uint32_t held_count = std::min(tunnel::LoadShared(GetDirectSlot(tenant)),
-                                         tunnel::LoadShared(GetHashedSlot(tenant)));
+    const uint32_t held_count = GetHeldCount(tenant);
     if (held_count >= kMinTenantShare && held_count + GetTakenCount() >= GetLimit()) return false;
     AddCredits(tenant, 1);
     return true;
   }
   void ReturnCredit(TenantId tenant) { AddCredits(tenant, -1); }
 
+  // An upper bound, which is exact unless other tenants with credits share both of its slots.
+  uint32_t GetHeldCount(TenantId tenant) {
+    return std::min(tunnel::LoadShared(GetDirectSlot(tenant)),
+                    tunnel::LoadShared(GetHashedSlot(tenant)));
+  }
   uint32_t GetTakenCount() const { return tunnel::LoadShared(taken_count_); }
   uint32_t GetLimit() const { return kMaxLimit - tunnel::LoadShared(withheld_count_); }
   // Only for the worker. `limit` is at most kMaxLimit.

@@ -12,10 +12,13 @@ constexpr size_t kBatchSize = 32;
 constexpr size_t kMinBatchSize = 4;
 
 // The credits last for the first of these during a burst, and then for the second.
-constexpr Duration kBurstQueueTime = 400ms;
+constexpr Duration kBurstQueueTime = 300ms;
 constexpr Duration kSustainedQueueTime = 100ms;
 constexpr Duration kMaxBurstDuration = 1s;
-constexpr Duration kMaxWaitTime = 600ms;
+// Between these two waits, the credits that a tenant may hold without a refusal fall to none.
+constexpr Duration kMinRevocationWaitTime = 400ms;
+constexpr Duration kMaxWaitTime = 700ms;
+constexpr size_t kMaxRevocationsPerBatch = 1024;
 
 constexpr Duration kMinSampleDuration = 20ms;
 constexpr Duration kMaxSampleDuration = 400ms;
@@ -27,7 +30,16 @@ constexpr Duration kMaxRefusalGap = 1s;
 bool CreditIssuer::ReadBatch(Time now, InputState input_state, Reader read) {
   const size_t max_count = input_state == InputState::kDrained ? kBatchSize : kMinBatchSize;
   size_t count = RepayCredits(max_count / 2);
-  count += read(max_count - count);
+  // A revocation costs little, so it does not count against the batch.
+  revoked_count_ = 0;
+  for (size_t requested_count = max_count - count; requested_count > 0;) {
+    const size_t previous_revoked_count = revoked_count_;
+    const size_t read_count = read(requested_count);
+    count += read_count - (revoked_count_ - previous_revoked_count);
+    if (read_count < requested_count) break;
+    if (revoked_count_ >= kMaxRevocationsPerBatch) return true;
+    requested_count = max_count - count;
+  }
   count += RepayCredits(max_count - count);
   if (count == max_count) {
     UpdateLimit(now, count);
@@ -73,7 +85,13 @@ void CreditIssuer::UpdateLimit(Time now, size_t batch_size) {
 
 bool CreditIssuer::RedeemCredit(TenantId tenant, Duration wait_time) {
   entry_.credits.ReturnCredit(tenant);
-  if (wait_time <= kMaxWaitTime) return true;
+  if (wait_time <= kMinRevocationWaitTime ||
+      entry_.credits.GetHeldCount(tenant) < AdmissionCredits::kMinTenantShare *
+                                                (kMaxWaitTime - wait_time) /
+                                                (kMaxWaitTime - kMinRevocationWaitTime)) {
+    return true;
+  }
+  ++revoked_count_;
   CountRefusals(tenant, 1);
   return false;
 }

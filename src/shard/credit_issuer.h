@@ -24,8 +24,9 @@ class CreditIssuer {
 
   // Call it once in each iteration, after the other input. Returns whether first packets remain.
   bool ReadBatch(Time now, InputState input_state, Reader read);
-  // For a packet from the queue. Returns false, and counts a refusal, if `wait_time` has left it
-  // too little time for a commit.
+  // For a packet from the queue. A long `wait_time` shows that the worker has slowed down since it
+  // issued the credit. It then revokes those of the tenants that hold the most, so that other
+  // tenants' packets keep time for a commit. Counts a refusal if it returns false.
   bool RedeemCredit(TenantId tenant, Duration wait_time);
   // For a packet that only the worker could recognize as a first packet. It is processed at once,
   // but holds its credit until a batch has room for it. Counts a refusal if it returns false.
@@ -46,6 +47,7 @@ class CreditIssuer {
 
   fastpath::AdmissionEntry& entry_;
   std::deque<TenantId> borrowers_;  // One element for each borrowed credit.
+  size_t revoked_count_ = 0;        // In the current batch.
 
   Time backlog_start_time_ = kNever;  // Every batch since then has been full.
   // The batches of the backlog since `sample_start_time_` have had `sample_count_` packets.

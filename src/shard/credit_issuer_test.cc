@@ -54,6 +54,16 @@ TEST_F(CreditIssuerTest, PacketThatHasWaitedTooLongIsRefused) {
   EXPECT_EQ(entry_.credits.GetTakenCount(), 0);
 }
 
+TEST_F(CreditIssuerTest, SuddenSlowdownRevokesTheCreditsOfAFloodButNotOfOtherTenants) {
+  constexpr TenantId kQuietTenant{2};
+  RunFlood(2s, InputState::kDrained);
+  ASSERT_TRUE(entry_.credits.TryTakeCredit(kQuietTenant));
+  const Time arrival_time = now_;
+  for (; !arrival_times_.empty(); now_ += 10ms) ReadBatch(InputState::kBacklogged);
+  EXPECT_GT(issuer_.refusal_counts().at(kTenant), 1000);
+  EXPECT_TRUE(issuer_.RedeemCredit(kQuietTenant, now_ - arrival_time));
+}
+
 TEST_F(CreditIssuerTest, BorrowedCreditsReturnAtTheRateOfTheBatches) {
   entry_.credits.SetLimit(100);
   while (issuer_.TryBorrowCredit(kTenant)) {
