@@ -17,6 +17,13 @@ constexpr uint8_t kInvalidFlag = 2;
 constexpr size_t kIcmpHeaderSize = 8;
 constexpr size_t kPortPairSize = 4;
 constexpr size_t kPatternOffsetCount = 1021;
+// A SYN-ACK starts with it, as those of real servers do. Any other would take the gateway's slow
+// path. Its value, 1,200, needs no clamping at any MTU.
+constexpr std::array<uint8_t, 4> kMssOption = {2, 4, 1200 >> 8, 1200 & 0xff};
+
+size_t GetMssOptionSize(const PacketFields& fields) {
+  return !fields.is_udp && fields.tcp_flags == (kTcpSyn | kTcpAck) ? kMssOption.size() : 0;
+}
 
 // Returns the bytes that follow the tag in the payload of packet number `packet`.
 const uint8_t* GetPayloadPattern(uint32_t packet) {
@@ -103,7 +110,12 @@ DecodedPacket::Kind DecodeTransport(Bytes packet, PacketFields& fields) {
     fields.payload_size = packet.size() - kIpHeaderSize - (transport[12] >> 4) * 4;
     fields.tcp_flags = transport[13];
   }
-  const Bytes body = packet.subspan(header_size);
+  const size_t mss_size = GetMssOptionSize(fields);
+  if (packet.size() < header_size + mss_size ||
+      std::memcmp(packet.data() + header_size, kMssOption.data(), mss_size) != 0) {
+    return Kind::kCorrupted;
+  }
+  const Bytes body = packet.subspan(header_size + mss_size);
   if (body.empty() && fields.tcp_flags == kTcpAck) return Kind::kBareAck;
   if (body.size() < kTagSize || body[0] != kExperimentalTcpOption || body[1] != kTagSize) {
     return (fields.tcp_flags & kTcpRst) != 0 ? Kind::kError : Kind::kCorrupted;
@@ -118,7 +130,8 @@ DecodedPacket::Kind DecodeTransport(Bytes packet, PacketFields& fields) {
 }  // namespace
 
 MutableBytes EncodePacket(const PacketFields& fields, PacketBuffer& buffer) {
-  const size_t header_size = GetHeaderSize(fields.is_udp);
+  const size_t mss_size = GetMssOptionSize(fields);
+  const size_t header_size = GetHeaderSize(fields.is_udp) + mss_size;
   const size_t body_size = std::max<size_t>(fields.payload_size, kTagSize);
   const MutableBytes packet(buffer.data(), header_size + body_size);
   std::fill_n(buffer.begin(), GetHeaderSize(false), 0);
@@ -135,6 +148,7 @@ MutableBytes EncodePacket(const PacketFields& fields, PacketBuffer& buffer) {
   uint8_t* transport = &packet[kIpHeaderSize];
   Store16(transport, fields.source.port);
   Store16(transport + 2, fields.destination.port);
+  std::copy_n(kMssOption.begin(), mss_size, &packet[header_size - mss_size]);
   EncodeTag(fields.tag, &packet[header_size]);
   std::copy_n(GetPayloadPattern(fields.tag.packet), body_size - kTagSize,
               packet.data() + header_size + kTagSize);
@@ -145,7 +159,7 @@ MutableBytes EncodePacket(const PacketFields& fields, PacketBuffer& buffer) {
   } else {
     Store32(transport + 4, fields.sequence);
     Store32(transport + 8, fields.acknowledgment);
-    transport[12] = (kTcpHeaderSize + body_size - fields.payload_size) / 4 << 4;
+    transport[12] = (kTcpHeaderSize + mss_size + body_size - fields.payload_size) / 4 << 4;
     transport[13] = fields.tcp_flags;
     Store16(transport + 14, kTcpWindow);
     StoreUnaligned(transport + 16, ComputeTransportChecksum(packet));
