@@ -25,7 +25,7 @@ using NodeNames = std::set<std::string, NodeNameOrder>;
 // One cause, with all the nodes and slices that have it.
 struct Problem {
   Severity severity = Severity::kWarning;
-  std::string kind;  // A stable name for scripts. docs/operations.md lists them.
+  std::string kind;  // A stable name for scripts. docs/troubleshooting.md lists them.
   NodeNames nodes;
   std::vector<std::string> slices;  // Their prefixes.
   std::string message;              // One line, whose length does not grow with the cluster.
