@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 
 #include "base/status.h"
+#include "load/faults/cpu_limiter.h"
 #include "load/faults/selector_resolver.h"
 #include "operations/tenants.h"
 #include "os/parallel.h"
@@ -75,8 +77,11 @@ absl::Status Injector::ExecuteAction() {
     case Action::kPause:
       return PauseNodes();
     case Action::kThrottle:
-    case Action::kLimitCpu:
       return ThrottleNodes();
+    case Action::kLimitCpu: {
+      const size_t count = record_.target.indexes.size();
+      return os::RunInParallel(count, std::bind_front(&Injector::LimitCpuTime, this), count);
+    }
     case Action::kPartition:
     case Action::kDegradeLink:
       return record_.target.role == Role::kHost || record_.destination.role == Role::kHost
@@ -138,7 +143,7 @@ absl::Status Injector::PauseNodes() {
 
 absl::Status Injector::ThrottleNodes() {
   const RunClock& clock = context_.clock;
-  const Micros end = std::min(GetScheduledEnd(), context_.workload.phases.GetEnd());
+  const Micros end = GetScheduledEnd();
   record_.full_effect.begin = record_.interval.begin;
   for (Micros start = record_.interval.begin; start < end && clock.WaitUntil(start);
        start += event_.throttle_period) {
@@ -147,6 +152,15 @@ absl::Status Injector::ThrottleNodes() {
     RETURN_IF_ERROR(SetPaused(false));
   }
   return absl::OkStatus();
+}
+
+absl::Status Injector::LimitCpuTime(size_t position) {
+  const NodeSet& nodes = record_.target;
+  const auto process = processes_.FindProcess({nodes.role, nodes.indexes[position]});
+  if (!process) return absl::OkStatus();
+  const Micros end = std::min(GetScheduledEnd(), context_.workload.phases.GetEnd());
+  return LimitWorkerCpuTime(*process, event_.throttle_run, event_.throttle_period,
+                            context_.clock.ToMachineTime(end));
 }
 
 absl::Status Injector::ImpairHostLinks() {

@@ -25,6 +25,7 @@ class Injector {
   absl::Status CrashNodes();
   absl::Status PauseNodes();
   absl::Status ThrottleNodes();
+  absl::Status LimitCpuTime(size_t position);  // Of that node of the target.
   absl::Status ImpairHostLinks();
   absl::Status ImpairNodeLinks();
   absl::Status DelayMap();

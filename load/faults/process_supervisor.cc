@@ -44,6 +44,13 @@ void ProcessSupervisor::SetPaused(Node node, bool is_paused) {
   }
 }
 
+std::optional<os::ProcessIdentity> ProcessSupervisor::FindProcess(Node node) {
+  const std::lock_guard lock(mutex_);
+  const auto process = running_processes_.find(node);
+  if (process == running_processes_.end()) return std::nullopt;
+  return process->second.identity;
+}
+
 RunRecord ProcessSupervisor::SampleProcesses() {
   RunRecord record;
   const os::FileDescriptor bpf_timing = EnableBpfTiming();

@@ -20,6 +20,8 @@ class ProcessSupervisor {
   absl::Status StopNode(Node node);
   // Does nothing for a node that is not running.
   void SetPaused(Node node, bool is_paused);
+  // Returns nullopt for a node that is not running.
+  std::optional<os::ProcessIdentity> FindProcess(Node node);
 
   // Takes a sample every second until the clock stops, and returns the samples and exits.
   RunRecord SampleProcesses();
