@@ -66,10 +66,11 @@ TEST_P(OverloadTest, TenantsShareTheCapacityAndTheExcessIsCountedExactly) {
   EXPECT_EQ(CountFlows(kQuietTenant, /*is_admitted=*/false), 0);
   // Tenant 1 offers three times as many flows as tenant 2.
   const int fair_share = (kCapacityPerIteration - 1) * (1s / kIterationDuration) / 2;
+  const int tolerance = fair_share / 5;
   auto refusal_counts = GetOwnerCore().GetOverloadRefusals();
   for (const int tenant : {1, 2}) {
     EXPECT_NEAR(CountFlows(tenant, /*is_admitted=*/true, sustained_start_time), fair_share,
-                fair_share / 5);
+                tolerance);
     EXPECT_EQ(refusal_counts[specs_[tenant].vm.tenant], CountFlows(tenant, /*is_admitted=*/false));
   }
   EXPECT_EQ(sim_.cluster().GetCounter(kAllShards, "shard.refused.overload"),

@@ -26,8 +26,8 @@ Counter AnswerProbe(Memory& memory, ShardEntry& shard, uint64_t now_ns, uint8_t*
   uint64_t finished_time_ns = now_ns;
   uint64_t heartbeat_end_ns = UINT64_MAX;
 #pragma GCC unroll 1
-  for (uint32_t index = 0; index < kMaxWorkerCount && index < shard.settings.worker_count;
-       ++index) {
+  for (uint32_t index = 0; index < kMaxWorkerCount; ++index) {
+    if (index >= shard.settings.worker_count) break;
     const WorkerEntry& worker = shard.workers[index];
     heartbeat_end_ns = std::min(heartbeat_end_ns, tunnel::LoadShared(worker.heartbeat_end_ns));
     finished_time_ns = std::min(finished_time_ns, tunnel::LoadShared(worker.finished_time_ns));
