@@ -71,3 +71,14 @@ had been what sent packets to the detour.
 
 **Test.** `SlowRouterTest.OnlyRouterOfAHostRecoversOnANearlyFullLink` demands no disruption at each of its three rates.
 Without XDP, 700,000 bytes/s still has 0.08 s, about as much as these links have without the fault.
+
+## The end of a hold-down
+
+Eight more bytes of tunnel header made that test fail at 700,000 bytes/s. A sweep showed that it had passed by phase: the hold-down ends 8 to 11 s after the fault, all load returns,
+and the queue grows for another round trip after it has reached 50 ms. The first guess, the allowance for jitter, changed nothing.
+
+| Of 17 rates from 620,000 to 780,000, from 4 to 16 s | With a delay over 100 ms | Longest delay |
+|---|---|---|
+| Before | 15 | 194 ms |
+| Three late echoes make a path late at once (9 rates) | 5 | 194 ms |
+| And for 1 s after a hold-down, the limit is 25 ms above the idle round trip | 1 | 102 ms |

@@ -71,5 +71,24 @@ TEST_P(StoppedWorkersTest, NewerRecordWinsAmongStoppedReplicas) {
   EXPECT_TRUE(sim_.AuditFlow(new_flow));
 }
 
+// The originals wait at the owner, which relays them if it has been replaced meanwhile. It may
+// refuse those that have waited for over 400 ms. See shard::CreditIssuer.
+TEST(ShortPauseTest, LosesNoFirstPacket) {
+  for (const Duration pause : {30ms, 100ms, 300ms}) {
+    OwnershipScenario sim;
+    sim.cluster().PauseNode(kShardA);
+    for (Duration elapsed{}; elapsed < pause; elapsed += kSendInterval) {
+      for (const auto protocol : {packet::Protocol::kTcp, packet::Protocol::kUdp}) {
+        sim.traffic().OpenFlow(sim.PlaceOnSlice({sim.GetVm(), protocol}, sim.kSlice));
+      }
+      sim.RunFor(kSendInterval);
+    }
+    sim.cluster().ResumeNode(kShardA);
+    sim.RunFor(500ms);
+    EXPECT_EQ(std::ranges::count(sim.traffic().packets(), kNever, &SentPacket::delivery_time), 0)
+        << FormatDuration(pause);
+  }
+}
+
 }  // namespace
 }  // namespace shardnat::sim

@@ -23,16 +23,21 @@ constexpr int kHoldDownGrowthFactor = 6;
 
 void PathQuality::RecordProbe(Time now) {
   if (late_time_ == kNever && ++unanswered_probe_count_ == kLateProbeCount) {
-    late_time_ = now + kMaxRoundTrip;
+    late_time_ = now + GetMaxRoundTrip(now);
   }
 }
 
 void PathQuality::RecordEcho(Time now, Duration round_trip, uint32_t probe_count) {
   if (now >= sample_end_) EndSample(now);
-  const bool is_timely = round_trip <= kMaxRoundTrip;
+  if (now < hold_down_end_) idle_round_trip_ = round_trip;
+  const bool is_timely = round_trip <= GetMaxRoundTrip(now);
   if (is_timely) {
     unanswered_probe_count_ = 0;
+    late_echo_count_ = 0;
     late_time_ = kNever;
+  } else if (late_echo_count_ < kLateProbeCount && ++late_echo_count_ == kLateProbeCount) {
+    // In a growing queue, these probes were sent before the last timely echo arrived.
+    late_time_ = std::min(late_time_, now);
   }
   probes_.sent_count += probe_count;
   probes_.lost_count += probe_count - is_timely;
@@ -41,6 +46,14 @@ void PathQuality::RecordEcho(Time now, Duration round_trip, uint32_t probe_count
 void PathQuality::RecordDatagrams(uint32_t sent_count, uint32_t lost_count) {
   datagrams_.sent_count += sent_count;
   datagrams_.lost_count += lost_count;
+}
+
+// The end of a hold-down returns all load at once. If the path cannot carry it, the queue keeps
+// growing for a round trip after it has reached the limit.
+Duration PathQuality::GetMaxRoundTrip(Time now) const {
+  return now >= hold_down_end_ && now < hold_down_end_ + health_period_
+             ? std::min(idle_round_trip_ + kMaxRoundTrip / 2, kMaxRoundTrip)
+             : kMaxRoundTrip;
 }
 
 uint64_t PathQuality::Tally::GetExcessiveLossCount() const {

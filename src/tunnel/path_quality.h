@@ -10,7 +10,7 @@ namespace shardnat::tunnel {
 // is neither. See journal/path-health.md.
 class PathQuality {
  public:
-  // A later echo counts as lost.
+  // A later echo counts as lost. The limit is lower just after a hold-down.
   static constexpr Duration kMaxRoundTrip = 50ms;
 
   // Samples and hold-downs scale with `health_period`.
@@ -46,10 +46,13 @@ class PathQuality {
     uint64_t lost_count = 0;
   };
 
+  Duration GetMaxRoundTrip(Time now) const;
   void EndSample(Time now);
 
   Duration health_period_;
   int unanswered_probe_count_ = 0;
+  int late_echo_count_ = 0;     // Since the last timely one.
+  Duration idle_round_trip_{};  // Of the last echo during a hold-down.
   Time late_time_ = kNever;
   // A sample ends with an echo, so that an outage of any length is within one sample.
   Time sample_end_ = Time::min();
