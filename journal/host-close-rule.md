@@ -40,7 +40,17 @@ One live connection of a masquerading VM timed out in those runs. It was not cap
 
 The simulator found that a notice could overtake a SYN-ACK or DNS response that had been sent within the timeout. Those notices now wait `failover.max_packet_age` longer.
 
-**What stays.** If a duplicate ACK crosses a RST behind a gap, and the RST that answers it is lost, the session lasts until its idle timeout.
+A model tester's 1,072,153 connections through 58 faults had no false close, and left 124 sessions. Three causes made 71 of them:
+
+| Cause | Fix |
+|---|---|
+| The VM's device dropped a FIN, and an ACK passed it. The retransmission did not advance the end, so it was no FIN | A FIN counts if it ends there |
+| The VM never acknowledged a SYN-ACK | The connect counts as abandoned once the VM has ignored a retransmitted one. Without that condition, a seed ended a connection whose ACK was lost in the agent's crash |
+| Late data after the ACK of the VM's FIN drew a RST at that FIN. The old tracker ignored it, because a NAT in the VM can send it and other stacks than Linux ignore it | It counts while delivered data is unacknowledged: a live server retransmits that, and the VM's ACK cancels the RST |
+
+Before these fixes, 1,000,000 connections with 3 moves and 3 restarts of the agent left 15 sessions. After early versions of the first two, 150,000 with 6 of each left none.
+
+**What stays.** A move whose source agent dies copies nothing. If a duplicate ACK crosses a RST behind a gap, and the RST that answers it is lost, the session lasts until its idle timeout.
 
 ## The number
 

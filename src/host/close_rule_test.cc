@@ -155,6 +155,29 @@ TEST_F(CloseRuleTest, EitherEndpointAbortsAHandshake) {
   EXPECT_EQ(GetPhase(), kClosed);
 }
 
+TEST_F(CloseRuleTest, ConnectIsIncompleteWhileTheVmIgnoresARetransmittedSynAck) {
+  for (const bool retransmits_syn : {false, true}) {
+    SendFromVm(tcp::kSyn, 99, 0);
+    for (int index = 0; index < 2; ++index) SendToVm(kSynAck, 499, 100);
+    EXPECT_EQ(GetPhase(), kOpen);
+    now_ += 1s;
+    if (retransmits_syn) SendFromVm(tcp::kSyn, 99, 0);
+    SendToVm(kSynAck, 499, 100);
+    EXPECT_EQ(GetPhase(), kOpening);
+    SendFromVm(tcp::kAck, 100, 500);
+    EXPECT_EQ(GetPhase(), kOpen);
+  }
+}
+
+TEST_F(CloseRuleTest, RetransmittedFinCountsAfterAnAckHasPassedIt) {
+  Connect();
+  SendToVm(kFinAck, 500, 100);
+  SendFromVm(tcp::kAck, 101, 501);
+  SendFromVm(kFinAck, 100, 501);
+  SendToVm(tcp::kAck, 501, 101);
+  EXPECT_EQ(GetPhase(), kClosed);
+}
+
 TEST_F(CloseRuleTest, VmsAckOverrulesTheRefusalOfItsSyn) {
   SendFromVm(tcp::kSyn, 99, 0);
   SendToVm(tcp::kRst | tcp::kAck, 0, 100);
@@ -585,16 +608,20 @@ TEST_F(CloseRuleTest, BareResetThatTheServerIgnoresClosesNothing) {
   EXPECT_EQ(GetPhase(), kOpen);
 }
 
-TEST_F(CloseRuleTest, BareResetAtTheVmsAcknowledgedFinClosesOnlyAfterTheServersFin) {
+TEST_F(CloseRuleTest, BareResetAtTheVmsAcknowledgedFinClosesOnlyIfALiveServerWouldRetransmit) {
   for (const uint8_t flags : {tcp::kAck, kFinAck}) {
+    Connect();
     SendFromVm(kFinAck, 100, 500);
-    SendToVm(tcp::kAck, 505, 101);
+    SendToVm(tcp::kAck, 504, 101);
+    SendToVm(tcp::kAck, 496, 100, "old.");
+    SendFromVm(tcp::kRst, 100, 0);
+    EXPECT_EQ(GetPhase(), kHalfClosed);
     SendToVm(flags, 500, 100, "late");
     SendFromVm(tcp::kRst, 100, 0);
-    EXPECT_EQ(GetPhase(), flags == kFinAck ? kClosed : kHalfClosed);
+    EXPECT_EQ(GetPhase(), kClosed);
+    SendFromVm(tcp::kAck, 101, 504);  // The RST came from a NAT in the VM.
+    EXPECT_TRUE(IsLive());
   }
-  SendFromVm(tcp::kAck, 101, 504);  // The RST came from a NAT in the VM.
-  EXPECT_TRUE(IsLive());
 }
 
 // A known issue: the segments equal those of a closed socket, whose RST the server has accepted.

@@ -74,8 +74,10 @@ class TcpConnection {
     if (!segment.HasFlag(packet::tcp::kAck) || !SelectConnection(segment)) return;
     if (packet::IsAfter(segment.sequence_end, vm_end_)) {
       vm_end_ = segment.sequence_end;
-      has_vm_fin_ = segment.HasFlag(packet::tcp::kFin);
+      has_vm_fin_ = false;
     }
+    // An ACK may have passed a FIN that the VM's device dropped.
+    has_vm_fin_ |= segment.HasFlag(packet::tcp::kFin) && segment.sequence_end == vm_end_;
     is_reset_challenged_ = segment.IsEmpty() && !packet::IsAfter(segment.ack, vm_ack_);
     TrackVmAck(segment.ack);
     // The window of a SYN-ACK is not scaled.
@@ -98,6 +100,8 @@ class TcpConnection {
     const bool is_late_original = has_delivered_copy_ && IsRepeatedData(segment, vm_ack_);
     const bool continues_run = (is_redundant_ack && is_in_ack_run_) ||
                                (is_late_original && is_in_data_run_ && !is_after_pause);
+    is_syn_ack_repeated_ |=
+        is_tracking_ && segment.HasFlag(packet::tcp::kSyn) && (is_after_pause || is_syn_pending_);
     if (segment.HasFlag(packet::tcp::kRst)) {
       TrackInboundReset(segment);
     } else if (segment.HasFlag(packet::tcp::kAck)) {
@@ -137,6 +141,8 @@ class TcpConnection {
       return has_vm_acked_ && !IsClosed() ? FlowPhase::kOpen : FlowPhase::kOpening;
     }
     if (IsClosed()) return FlowPhase::kClosed;
+    // One ACK may be lost in the VM's device, but the VM answers each SYN-ACK.
+    if (is_syn_ack_repeated_ && !has_vm_acked_) return FlowPhase::kOpening;
     return is_confirmed_ && (has_vm_fin_ || IsRemoteFinAcked()) ? FlowPhase::kHalfClosed
                                                                 : FlowPhase::kOpen;
   }
@@ -189,11 +195,12 @@ class TcpConnection {
   }
 
   // Numbers that the remote endpoint has not acknowledged may be those of a stale socket. Linux
-  // accepts a RST at a FIN, and a stack that ignores it must have finished sending too.
+  // accepts a RST at a FIN. A stack that ignores it has finished sending, or will retransmit.
   bool IsResetByVm() const {
     return is_confirmed_ &&
            (is_reset_by_vm_ || is_reset_at_remote_ack_ ||
-            (is_reset_at_vm_fin_ && (has_remote_fin_ || remote_ack_ + 1 == vm_end_)));
+            (is_reset_at_vm_fin_ &&
+             (has_remote_fin_ || remote_ack_ + 1 == vm_end_ || highest_end_ != vm_ack_)));
   }
 
   bool IsClosed() const {
@@ -380,6 +387,7 @@ class TcpConnection {
   bool is_syn_pending_ : 1 = false;
   bool is_refused_ : 1 = false;  // Either endpoint has reset the SYN. Excludes `is_tracking_`.
   bool is_tracking_ : 1 = false;
+  bool is_syn_ack_repeated_ : 1 = false;
   bool has_vm_acked_ : 1 = false;
   bool is_confirmed_ : 1 = false;  // The remote endpoint has acknowledged a tracked number.
   bool has_vm_fin_ : 1 = false;    // At `vm_end_`.
