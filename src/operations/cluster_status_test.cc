@@ -171,6 +171,11 @@ TEST_F(ClusterStatusTest, LossOfOneRouterIsAWarningAndOfAllIsCritical) {
   EXPECT_EQ(status["healthy"], false);
 }
 
+TEST_F(ClusterStatusTest, LastingOverloadIsCritical) {
+  (*replies_["shard-1"])["overloaded"] = true;
+  EXPECT_THAT(ListProblems(), ElementsAre("critical shard_overloaded"));
+}
+
 TEST_F(ClusterStatusTest, SilentUplinkIsCriticalOnlyOnAnOwner) {
   replies_["shard-1"]->update({{"has_uplink", false}, {"uplink_problem", "no route"}});
   EXPECT_THAT(ListProblems(), ElementsAre("warning shard_no_uplink"));
