@@ -69,6 +69,15 @@ void StoreTcpFields(const Probe& probe, uint8_t* ip) {
                  (segment.flags & tcp::kSyn) != 0 ? kSynOptions : kOtherOptions);
 }
 
+// `packet` must hold an IPv4 header without options.
+bool HasValidSizeAndChecksums(Bytes packet) {
+  const Bytes transport = packet.subspan(ipv4::kMinHeaderSize);
+  return ipv4::GetTotalSize(packet) == packet.size() &&
+         packet::ComputeChecksum(packet.first(ipv4::kMinHeaderSize)) == 0 &&
+         packet::ComputeChecksum(transport,
+                                 packet::SumPseudoHeader(packet.data(), transport.size())) == 0;
+}
+
 }  // namespace
 
 Bytes BuildProbe(const Probe& probe, ProbeBuffer& buffer) {
@@ -97,9 +106,7 @@ std::optional<Probe> ParseProbe(Bytes packet, Time now) {
   const uint8_t* const ip = packet.data();
   const Bytes transport = packet.subspan(ipv4::kMinHeaderSize);
   const uint32_t flow_id = Load32(ip + kFlowIdOffset);
-  if (ipv4::GetTotalSize(packet) != packet.size() ||
-      packet::ComputeChecksum(packet.first(ipv4::kMinHeaderSize)) != 0 ||
-      packet::ComputeChecksum(transport, packet::SumPseudoHeader(ip, transport.size())) != 0 ||
+  if (!HasValidSizeAndChecksums(packet) ||
       std::memcmp(ip + kMinProbeSize, GetPayloadPattern(flow_id), packet.size() - kMinProbeSize) !=
           0) {
     return std::nullopt;
@@ -117,6 +124,13 @@ std::optional<Probe> ParseProbe(Bytes packet, Time now) {
       .sequence = Load32(&transport[tcp::kSequenceOffset]),
       .acknowledgment = Load32(&transport[tcp::kAckOffset]),
       .size = packet.size()};
+}
+
+bool IsBareAck(Bytes packet, const Ipv4Prefix& source_prefix) {
+  return packet.size() == ipv4::kMinHeaderSize + tcp::kMinHeaderSize &&
+         ipv4::GetProtocol(packet) == packet::Protocol::kTcp &&
+         packet[ipv4::kMinHeaderSize + tcp::kFlagsOffset] == tcp::kAck &&
+         source_prefix.Contains(ipv4::GetSourceAddress(packet)) && HasValidSizeAndChecksums(packet);
 }
 
 }  // namespace shardnat::bench

@@ -38,4 +38,8 @@ Bytes BuildProbe(const Probe& probe, ProbeBuffer& buffer);
 // the send time.
 std::optional<Probe> ParseProbe(Bytes packet, Time now);
 
+// Whether `packet` is a valid ACK from `source_prefix` without options or payload. The gateway
+// sends one for a replayed copy of a connection's first data, and after a run of duplicate ACKs.
+bool IsBareAck(Bytes packet, const Ipv4Prefix& source_prefix);
+
 }  // namespace shardnat::bench
