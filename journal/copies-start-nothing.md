@@ -27,6 +27,9 @@ which the new rule drops. It now holds a first packet until the owner has run af
 **A new buddy knows no session for long.** One seed of 800 lost a ping of an old flow: the owner failed 30 ms after its buddy was replaced. The rule is right, because the snapshot does not say
 when a session was committed. The checker now knows when each slice got its newest replica.
 
+**A snapshot includes pending sessions.** An owner was cut off just as its learner became the buddy, and refused the datagrams that waited for a commit. After its takeover the buddy delivered their copies,
+because it had stamped the sessions on arrival. A table's sessions now get their times when the replica first has a lease or owns the slice.
+
 ## The simulator's excuse
 
 `StrandedPackets` follows each original from hop to hop. A packet is excused only if it is of one of the three kinds, and a link has lost the original, or its copy was replayed while the original's last node

@@ -11,7 +11,8 @@ void StrandedPackets::RecordDatagram(const Message& message, bool is_lost) {
       packet.empty() ? std::nullopt : FindPacketTag(packet::ParsePacket(packet));
   if (!id || *id >= traffic_.packets().size()) return;
   if (!tunnel::ReadHeader<tunnel::HopHeader>(message.datagram).value().IsCopy()) {
-    last_hops_[*id] = {message.to, cluster_.GetWorker(message.to).run_number()};
+    last_hops_[*id] = {message.to, cluster_.GetWorker(message.to).run_number(),
+                       cluster_.IsRunning(message.to)};
     if (is_lost) RecordPacket(*id);
   } else if (const auto hop = last_hops_.find(*id);
              hop != last_hops_.end() && HasFailed(hop->second)) {
@@ -39,7 +40,7 @@ void StrandedPackets::RecordPacket(PacketId id) {
 
 bool StrandedPackets::HasFailed(const Hop& hop) const {
   const auto is_cut = [&](Node peer) { return network_.CanLoseDatagramsBetween(hop.to, peer); };
-  return !cluster_.IsResponsive(hop.to) ||
+  return !hop.was_running || !cluster_.IsResponsive(hop.to) ||
          cluster_.GetWorker(hop.to).run_number() != hop.run_number ||
          std::ranges::any_of(cluster_.GetNodes(), is_cut);
 }

@@ -22,6 +22,7 @@ class StrandedPackets {
   struct Hop {
     Node to;
     uint64_t run_number = 0;  // Of the process on `to`.
+    bool was_running = false;
   };
 
   struct Replicas {

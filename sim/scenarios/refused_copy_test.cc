@@ -190,5 +190,24 @@ TEST(RefusedCopyTest, NewBuddyDropsTheCopyOfARefusedPacket) {
   EXPECT_EQ(sim.cluster().refused_flows().size(), 1);
 }
 
+// As above, but A never learns of the commit, and D takes over with the session of its snapshot.
+TEST(RefusedCopyTest, NewOwnerDropsTheCopyOfAPacketWhoseSessionWasPendingInItsSnapshot) {
+  OwnershipScenario sim({.router_count = 1});
+  sim.CutLinks({kShardB}, {kAllShards, kAllRouters, kStore});
+  const Flow& flow = sim.traffic().OpenFlow(sim.MakeFlowSpec(Protocol::kUdp));
+  const auto is_replaced = [&](const Message&) { return sim.GetBuddy(sim.kSlice) == kShardD; };
+  sim.network().DropMessages({.from = {kShardD}, .to = {kShardA}, .filter = is_replaced});
+  ASSERT_TRUE(sim.WaitForRole(kShardD, replication::Role::kBuddy, 500ms));
+  sim.CutLinks({kShardA}, {kAllShards, kStore});
+  const auto store_cut = sim.CutLinks({kShardD}, {kStore});
+  sim.RunFor(100ms);
+  sim.traffic().SendPacket(flow, Side::kVm);
+  sim.RunFor(10ms);
+  sim.CutLinks({kShardA}, {kAllRouters});
+  sim.network().RemoveRule(store_cut);
+  ExpectNoExcess(sim);
+  EXPECT_EQ(sim.cluster().refused_flows().size(), 2);
+}
+
 }  // namespace
 }  // namespace shardnat::sim

@@ -18,7 +18,8 @@ struct MessageHeader {
 }  // namespace
 
 void FastSlice::PrepareChange(ReplicatedTable& table, bool is_owner) {
-  slice_writer_.SetLeaseEnd(Time::min());
+  lease_end_time_ = Time::min();
+  slice_writer_.SetLeaseEnd(lease_end_time_);
   if (std::exchange(table_, &table) != &table) table.fast_table().Activate();
   if (activity_puller_) activity_puller_->AbandonLastReport();
   activity_puller_.reset();
@@ -30,6 +31,7 @@ uint16_t FastSlice::AllocateIpId(Ipv4Address public_address, Ipv4Address remote_
 }
 
 void FastSlice::SetLease(Time end_time, bool ip_id_parity) {
+  lease_end_time_ = end_time;
   ip_id_parity_ = ip_id_parity;
   slice_writer_.SetIpIdParity(ip_id_parity);
   table_->fast_table().PublishCompleteness(table_->closure().IsWithholdingPorts());

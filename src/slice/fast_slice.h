@@ -42,6 +42,7 @@ class FastSlice {
 
   // See replication::Replica::GetTranslationEndTime(). The replicas' `ip_id_parity` must differ.
   void SetLease(Time end_time, bool ip_id_parity);
+  bool HasLease(Time now) const { return now < lease_end_time_; }
   // `message` is from another replica. Returns false if it is malformed.
   bool HandleMessage(Time now, store::ReplicaId sender, Bytes message, MessageSender reply);
   // `buddy` is that of the slice's record. Returns the time of the next call.
@@ -68,6 +69,7 @@ class FastSlice {
   const ReplicatedTable* previous_table_ = nullptr;
   std::optional<ActivityPuller> activity_puller_;  // Only as owner.
   Time next_recheck_time_ = Time::min();
+  Time lease_end_time_ = Time::min();
   bool ip_id_parity_ = false;
 };
 

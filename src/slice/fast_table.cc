@@ -54,11 +54,17 @@ std::vector<nat::SessionId> FastTable::TakeFlushedSessions() {
   return std::exchange(flushed_ids_, std::exchange(released_ids_, {}));
 }
 
-void FastTable::RecordCommitTimes(Time now) {
-  for (const nat::SessionId id : newly_committed_ids_) {
-    if (commit_times_ns_[id] != kNewCommit) continue;  // The session has ended.
+void FastTable::RecordCommitTimes(Time now, bool can_translate) {
+  const auto record_time = [&](nat::SessionId id) {
+    if (commit_times_ns_[id] != kNewCommit) return;  // The session has ended.
     commit_times_ns_[id] = fastpath::ToNanoseconds(now);
     if (IsInstalled(id)) session_writer_.SetCommitTime(indexes_[id], commit_times_ns_[id]);
+  };
+  if (is_snapshot_committed_) {
+    for (const nat::SessionId id : newly_committed_ids_) record_time(id);
+  } else if (can_translate) {
+    for (nat::SessionId id = 0; id < commit_times_ns_.size(); ++id) record_time(id);
+    is_snapshot_committed_ = true;
   }
   newly_committed_ids_.clear();
 }

@@ -47,7 +47,9 @@ class FastTable final : public nat::SessionMirror {
   uint64_t GetCommitTimeNs(nat::SessionId id) const {
     return id < commit_times_ns_.size() ? commit_times_ns_[id] : fastpath::kUnknownCommitTime;
   }
-  void RecordCommitTimes(Time now);
+  // A snapshot includes pending sessions, whose packets its sender may still refuse. So no time is
+  // recorded until `can_translate` has been true: the replica is the owner or has a lease.
+  void RecordCommitTimes(Time now, bool can_translate);
 
   // Leaves the session's packets to the worker, so that none overtakes one that waits there. It
   // takes effect at the next UpdateSession().
@@ -82,6 +84,7 @@ class FastTable final : public nat::SessionMirror {
   std::vector<uint32_t> indexes_;  // By nat::SessionId.
   uint32_t missing_count_ = 0;
   nat::SessionId scan_id_ = 0;
+  bool is_snapshot_committed_ = false;
   std::vector<uint64_t> commit_times_ns_;  // By nat::SessionId. Only of UDP and ping sessions.
   std::vector<nat::SessionId> newly_committed_ids_;
   absl::btree_set<nat::SessionId> held_ids_;

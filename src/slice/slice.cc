@@ -101,8 +101,8 @@ void Slice::ApplyTimeoutPolicy() {
 Time Slice::Poll(Time now, InputState input_state) {
   last_poll_time_ = now;
   fast_slice_.SetSoleHolderVersion(ownership_ ? ownership_->GetSoleHolderVersion() : 0);
-  table_->fast_table().RecordCommitTimes(now);
-  if (staging_table_) staging_table_->fast_table().RecordCommitTimes(now);
+  table_->fast_table().RecordCommitTimes(now, ownership_ || fast_slice_.HasLease(now));
+  if (staging_table_) staging_table_->fast_table().RecordCommitTimes(now, /*can_translate=*/false);
   table_->closure().EraseExpired(now);
   return std::min(
       {ownership_ ? ownership_->Poll(now, input_state) : table_->sessions().EndDueQuarantines(now),
