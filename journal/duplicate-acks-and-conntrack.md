@@ -25,3 +25,5 @@ The host has seen the duplicate ACKs, so its segment follows them by constructio
 
 The host sends its ACK 50 ms after the second redundant ACK of a run, if no other segment has passed by then. That needs only the VM's last window in the flow entry. An ACK for each duplicate would itself be a run.
 It has no timestamp option. Linux accepts that, and a stack that discards it is behind the conntrack anyway.
+
+`tests/e2e/test_duplicate_acks.py` checks it with the gateway and a real conntrack, and fails on 0.6.0. The VM sends the duplicates there, because a test cannot time a replay.

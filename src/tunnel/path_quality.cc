@@ -35,7 +35,9 @@ void PathQuality::RecordEcho(Time now, Duration round_trip, uint32_t probe_count
     unanswered_probe_count_ = 0;
     late_echo_count_ = 0;
     late_time_ = kNever;
-  } else if (late_echo_count_ < kLateProbeCount && ++late_echo_count_ == kLateProbeCount) {
+  } else if (late_echo_count_ + 1 < kLateProbeCount) {
+    ++late_echo_count_;
+  } else {
     // In a growing queue, these probes were sent before the last timely echo arrived.
     late_time_ = std::min(late_time_, now);
   }
