@@ -29,8 +29,8 @@ def test_idle_connection_outlives_the_firewalls_retransmission_timeout(start_clu
     cluster.run_in(FIREWALL, "sysctl", "net.netfilter.nf_conntrack_tcp_loose=0",
                    "net.netfilter.nf_conntrack_tcp_timeout_max_retrans=1")
     # All duplicates pass the firewall before most of their ACKs.
-    cluster.run_in("internet", "tc", "qdisc", "add", "dev", "eth0", "root", "tbf", "rate", "100kbit",
-                   "burst", 160, "limit", 10_000)
+    cluster.run_in("internet", "tc", "qdisc", "add", "dev", "eth0", "root", "tbf",
+                   "rate", "100kbit", "burst", 160, "limit", 10_000)
     listener = cluster.create_socket("internet")
     listener.bind((SERVER_ADDRESS, 0))
     listener.listen()
