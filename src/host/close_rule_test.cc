@@ -598,6 +598,17 @@ TEST_F(CloseRuleTest, ResetAtNumbersThatNoServerHasConfirmedClosesNothing) {
   EXPECT_EQ(GetPhase(), kOpen);
 }
 
+// A known issue: both numbers are within kLargeGap, so they count as those of the live socket.
+TEST_F(CloseRuleTest, AbortOfAStaleSocketWithNearbyNumbersClosesNothing) {
+  Connect();
+  SendToVm(tcp::kAck, 500, 100);
+  const uint32_t stale_sequence = 5'000'100;
+  const uint32_t stale_ack = 500U - 600'000U;
+  SendFromVm(tcp::kAck, stale_sequence, stale_ack);
+  SendFromVm(tcp::kRst | tcp::kAck, stale_sequence, stale_ack);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(GetPhase(), kOpen), "GetPhase()");
+}
+
 TEST_F(CloseRuleTest, BareResetThatTheServerIgnoresClosesNothing) {
   SendFromVm(tcp::kAck, 100, 500);
   SendToVm(tcp::kAck, 500, 100);
