@@ -65,7 +65,7 @@ Numbers are compared only within a tuple, so each is the greater of the clock an
 | A table for each VM | 300,000 entries need an index of 1 MB, which random hashes touch at once: 40 GB for the 40,000 VMs of a load test |
 | A heap or wheel of timers | The kernel's data path could not update it |
 
-One chained table serves the host. Entries come from a free list, so memory follows the peak number of flows, at 96 bytes each. A VM's share is a count.
+One chained table serves the host. Entries come from a free list, so memory follows the peak number of flows, at 104 bytes each. A VM's share is a count.
 The data path only sets an entry's check time to "now" when its phase changes, and the agent scans those times, 4 bytes for each entry.
 Only entries need to survive a kill, and a start rebuilds the chains.
 
@@ -79,3 +79,9 @@ Entries now keep their numbers, so a move copies them without etcd too.
 
 **`vm attach` ends no earlier session.** It is also how a running VM leaves a host whose agent is dead or cut off, and no node can tell that from a restart of the VM.
 The operator can, and `vm detach --force` says so.
+
+## A key that was too narrow
+
+The first `AttachmentKey` packed a VM's id and its move counter into 64 bits, but an id has 64 bits by itself. Every test with real sockets and the simulator use small ids,
+so all passed. `shardnat load` draws large ones: its hosts took each entry for that of a departed VM and sent no notice. `peak.toml` then filled the shards' tables
+after 90 s, and 16.7M packets were refused as `table_full`. The short workloads end before a leak shows. The key is now a struct, which costs 8 bytes an entry.

@@ -78,7 +78,7 @@ class CloseRuleTest : public ::testing::Test {
 
   void StartMove() {
     exported_flows_ = ExportFlows(flows_, attachment_, /*has_ended=*/true);
-    attachment_ = AttachmentKey{ToNumber(attachment_) + 1};
+    ++attachment_.move_counter;
     importer_.StartImport(now_, attachment_);
   }
   void FinishMove() {

@@ -29,6 +29,12 @@ uint32_t OpenConnections(FlowStore& flows, uint32_t vm, uint32_t count) {
   return open_count;
 }
 
+TEST(AttachmentKeyTest, KeepsAll64BitsOfAVmId) {
+  const VmId large_id{uint64_t{1} << 62 | 1};
+  EXPECT_EQ(GetVmId(MakeAttachmentKey(large_id, 7)), large_id);
+  EXPECT_NE(MakeAttachmentKey(large_id, 7), MakeAttachmentKey(VmId{1}, 7));
+}
+
 TEST(FlowStoreTest, FullShareRefusesOnlyItsOwnSynsAndEvictsNothing) {
   constexpr uint32_t kShare = 300'000;
   FlowStore flows(AllocateFlowMemory(), kShare, 1);

@@ -2,6 +2,7 @@
 
 // All that a host knows about one flow of a VM, and what each packet does to it.
 
+#include <compare>
 #include <cstdint>
 
 #include "host/datapath/dns_exchange.h"
@@ -12,13 +13,19 @@
 namespace shardnat::host {
 
 // Identifies an attachment. A VM that has returned from another host may have reused its tuples.
-enum class AttachmentKey : uint64_t {};
+struct AttachmentKey {
+  VmId vm{};
+  uint32_t move_counter = 0;
+  uint32_t reserved = 0;
+
+  auto operator<=>(const AttachmentKey&) const = default;
+};
 
 constexpr AttachmentKey MakeAttachmentKey(VmId vm, uint32_t move_counter) {
-  return AttachmentKey{uint64_t{ToNumber(vm)} << 32 | move_counter};
+  return {.vm = vm, .move_counter = move_counter};
 }
-constexpr VmId GetVmId(AttachmentKey key) { return static_cast<VmId>(ToNumber(key) >> 32); }
-constexpr uint32_t GetMoveCounter(AttachmentKey key) { return ToNumber(key) & UINT32_MAX; }
+constexpr VmId GetVmId(AttachmentKey key) { return key.vm; }
+constexpr uint32_t GetMoveCounter(AttachmentKey key) { return key.move_counter; }
 
 // The remote address and both ports. For a ping, the inside port is the identifier.
 enum class Tuple : uint64_t {};
@@ -36,7 +43,7 @@ constexpr Endpoint GetRemote(Tuple tuple) {
 inline constexpr auto kNoProtocol = static_cast<packet::Protocol>(0);
 
 struct FlowId {
-  AttachmentKey attachment{};
+  AttachmentKey attachment;
   Tuple tuple{};
   packet::Protocol protocol = kNoProtocol;
 

@@ -163,7 +163,8 @@ class FlowTable {
 
   // Returns the link to the entry of `id`, or else the end of its chain, or null if that is full.
   FlowIndex* FindLink(const FlowId& id) const {
-    const uint64_t prefix = MixBits(header_->hash_seed ^ ToNumber(id.attachment));
+    const uint64_t prefix = MixBits(MixBits(header_->hash_seed ^ ToNumber(id.attachment.vm)) ^
+                                    id.attachment.move_counter);
     const uint64_t hash = MixBits(MixBits(prefix ^ ToNumber(id.tuple)) + ToNumber(id.protocol));
     FlowIndex* link = &buckets_[(hash >> 32) & (GetBucketCount() - 1)];
     for (int length = 0; length < kMaxChainLength; ++length) {
