@@ -85,3 +85,6 @@ The operator can, and `vm detach --force` says so.
 The first `AttachmentKey` packed a VM's id and its move counter into 64 bits, but an id has 64 bits by itself. Every test with real sockets and the simulator use small ids,
 so all passed. `shardnat load` draws large ones: its hosts took each entry for that of a departed VM and sent no notice. `peak.toml` then filled the shards' tables
 after 90 s, and 16.7M packets were refused as `table_full`. The short workloads end before a leak shows. The key is now a struct, which costs 8 bytes an entry.
+
+With the fix, one valid run of `peak.toml` (seed 1, 32 shared vCPUs) met every strict bound: stalls of 8.0 ms at the crash and 13.7 ms at the pause,
+350 stranded first packets, 3 other lost packets, and 315 packets refused as `overload`.
