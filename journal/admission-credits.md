@@ -80,3 +80,20 @@ under 45,000 flows/s, showed neither. All five were valid and had credits, so th
 
 A generator that is 15 s late does report flows as broken that lost no packet. Those now count as `generator_stalled_flow_count`, and make the run invalid.
 A flow that got an error, changed its endpoint or lost a retransmission is still broken.
+
+## The figures above omit closes
+
+They were measured while the load tool's hosts sent no close notices (see `host-close-rule.md`, "A key that was too narrow"). With notices, in two runs:
+
+| | Beside other tests | Alone |
+|---|---|---|
+| Capacity, flows/s | 2,838 | 2,953 |
+| Admitted before the crash | 66% | 80% |
+| Admitted after the recovery, of the three survivors' share | Not checked | 74% |
+| First packets that light tenants lost after the recovery | 15 | 0 |
+| Refusals over 2 s after the excess | 0 | 7 |
+| Failed bounds: broken flows, lost mappings, owner changes | None | None |
+
+The test keeps its limits, and those on admission are an expected failure. The cause has not been traced. One guess: at this rate a message holds about one
+notice, notices need no credit, and a host repeats one after 0.5 s, so a late worker gets each several times.
+Four more runs, side by side, had capacities of 2,200 to 2,778 and no failed bound. One of them met every limit on admission.
