@@ -89,7 +89,7 @@ They were measured while the load tool's hosts sent no close notices (see `host-
 |---|---|---|
 | Capacity, flows/s | 2,838 | 2,953 |
 | Admitted before the crash | 66% | 80% |
-| Admitted after the recovery, of the three survivors' share | Not checked | 74% |
+| Admitted after the recovery, of the three survivors' share | 84% | 74% |
 | First packets that light tenants lost after the recovery | 15 | 0 |
 | Refusals over 2 s after the excess | 0 | 7 |
 | Failed bounds: broken flows, lost mappings, owner changes | None | None |
