@@ -50,7 +50,7 @@ A model tester's 1,072,153 connections through 58 faults had no false close, and
 
 Before these fixes, 1,000,000 connections with 3 moves and 3 restarts of the agent left 15 sessions. After early versions of the first two, 150,000 with 6 of each left none.
 
-**What stays.** A move whose source agent dies copies nothing. If a duplicate ACK crosses a RST behind a gap, and the RST that answers it is lost, the session lasts until its idle timeout.
+**What stays.** If a duplicate ACK crosses a RST behind a gap, and the RST that answers it is lost, the session lasts until its idle timeout.
 
 ## The number
 
@@ -76,6 +76,9 @@ So the new host logs the packets that find no entry, applies them to the importe
 
 The first version gave imported entries the lowest number of the new attachment. That is safe only if no attachment lay between the two, which only etcd knows.
 Entries now keep their numbers, so a move copies them without etcd too.
+
+A move whose source agent died exited with 0 and copied nothing, and 69 of 120 later closes leaked. The table outlives the agent, so the move now waits for it for half of the
+import's timeout. It waits after the new host has the VM, not before, so that egress never depends on the restart. A copy that still fails makes the command fail.
 
 **`vm attach` ends no earlier session.** It is also how a running VM leaves a host whose agent is dead or cut off, and no node can tell that from a restart of the VM.
 The operator can, and `vm detach --force` says so.

@@ -27,7 +27,8 @@ class FlowImporter {
   void RecordPacketWithoutEntry(const FlowPacket& packet, packet::Direction direction);
   // Ignores `exported.connections` outside an import.
   void ImportFlows(Time now, AttachmentKey attachment, const ExportedFlows& exported);
-  void FinishImport(AttachmentKey attachment) { imports_.erase(attachment); }
+  // Returns false if the import has expired, or was started by an earlier agent.
+  bool FinishImport(AttachmentKey attachment) { return imports_.erase(attachment) > 0; }
   // Must be called regularly.
   void ExpireImports(Time now);
 

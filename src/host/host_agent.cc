@@ -130,7 +130,9 @@ void HostAgent::ImportFlows(Time now, AttachmentKey attachment, const ExportedFl
   importer_.ImportFlows(now, attachment, flows);
 }
 
-void HostAgent::FinishImport(AttachmentKey attachment) { importer_.FinishImport(attachment); }
+bool HostAgent::FinishImport(AttachmentKey attachment) {
+  return importer_.FinishImport(attachment);
+}
 
 void HostAgent::ReceiveFromVm(Time now, VmId vm, std::span<const Bytes> packets) {
   if (stall_detector_.IsInputStale(now)) {

@@ -64,7 +64,7 @@ class HostAgent final : public NodeCore, private FlowScanner::Delegate {
   ExportedFlows ExportFlows(AttachmentKey attachment);
   void StartImport(Time now, AttachmentKey attachment);
   void ImportFlows(Time now, AttachmentKey attachment, const ExportedFlows& flows);
-  void FinishImport(AttachmentKey attachment);
+  bool FinishImport(AttachmentKey attachment);
 
   void Receive(Time now, std::span<const Datagram> datagrams) override;
   // An input call with IPv4 packets from the device of `vm`. A packet over the tunnel MTU is

@@ -1,6 +1,10 @@
 #include "operations/flow_transfer.h"
 
 #include "base/status.h"
+#include "host/flow_importer.h"
+#include "operations/host_attachments.h"
+#include "os/clock.h"
+#include "os/polling.h"
 
 namespace shardnat::operations {
 namespace {
@@ -8,6 +12,8 @@ namespace {
 using nlohmann::json;
 
 constexpr size_t kMaxFlowsPerRequest = 4096;  // Within admin::HttpLimits::body_bytes.
+// For how long a transfer waits for the source's agent. The rest of the move needs time too.
+constexpr Duration kRestartTimeout = host::FlowImporter::kImportTimeout / 2;
 
 absl::StatusOr<json> CallHost(OperatorClient& client, const wire::Attachment& attachment,
                               const std::string& action, json body = {}) {
@@ -50,27 +56,55 @@ absl::Status EraseUsedTuples(OperatorClient& client, const wire::Attachment& att
 
 }  // namespace
 
-absl::Status StartFlowTransfer(OperatorClient& client, const wire::Attachment& source,
-                               const wire::Attachment& destination) {
-  ASSIGN_OR_RETURN(const json flows, CallHost(client, source, "export"));
-  RETURN_IF_ERROR(ImportFlows(client, destination, flows, "admitted_tuples"));
-  return CallHost(client, destination, "start-import").status();
+FlowTransfer::FlowTransfer(OperatorClient& client, const wire::Attachment& source,
+                           const wire::Attachment& destination)
+    : client_(client), source_(source), destination_(destination) {
+  status_ = CallHost(client, destination, "start-import").status();
+  if (!status_.ok()) return;
+  // The VM must not wait for a source that has died, and Finish() copies these tuples again.
+  if (const auto flows = CallHost(client, source, "export"); flows.ok()) {
+    ImportFlows(client, destination, *flows, "admitted_tuples").IgnoreError();
+  }
 }
 
-absl::Status FinishFlowTransfer(OperatorClient& client, VmRecorder& recorder,
-                                const wire::Attachment& source, const wire::Attachment& destination,
-                                const wire::Attachment* intermediate) {
-  ASSIGN_OR_RETURN(json flows, CallHost(client, source, "export"));
-  RETURN_IF_ERROR(ImportFlows(client, destination, flows, "admitted_tuples"));
+bool FlowTransfer::RemoveSource() {
+  const absl::Status status =
+      RetryRequest([&] { return RemoveFromHost(client_, source_, DeviceAction::kDelete); });
+  status_.Update(status);
+  return status.ok();
+}
+
+absl::Status FlowTransfer::Finish(VmRecorder& recorder, const wire::Attachment* intermediate) {
+  if (status_.ok()) status_ = CopyFlows(recorder, intermediate);
+  if (status_.ok()) return status_;
+  return MakeError(absl::StatusCode::kDataLoss,
+                   "VM {} is on {}, but its flow entries were not copied: {}; connections that it "
+                   "has open may keep their sessions after they end",
+                   ToNumber(destination_.vm), ToString(destination_.host),
+                   std::string(status_.message()));
+}
+
+absl::Status FlowTransfer::RetryRequest(const std::function<absl::Status()>& request) {
+  deadline_ = std::min(deadline_, os::ReadClock() + kRestartTimeout);
+  return os::RetryWhileUnavailable(deadline_ - os::ReadClock(), kHostRetryInterval, request);
+}
+
+absl::Status FlowTransfer::CopyFlows(VmRecorder& recorder, const wire::Attachment* intermediate) {
+  json flows;
+  RETURN_IF_ERROR(RetryRequest([&] {
+    ASSIGN_OR_RETURN(flows, CallHost(client_, source_, "export"));
+    return absl::OkStatus();
+  }));
+  RETURN_IF_ERROR(ImportFlows(client_, destination_, flows, "admitted_tuples"));
   // Under an attachment between the two, the VM may have cancelled a RST. Without etcd, the source
   // is the latest attachment that hosts and shards know, and the entries' numbers protect reused
   // tuples.
-  const std::optional<store::VmRecord> record = recorder.ReadRecord(source.vm);
-  if ((!record || record->move_counter <= source.move_counter) &&
-      (intermediate == nullptr || EraseUsedTuples(client, *intermediate, flows).ok())) {
-    RETURN_IF_ERROR(ImportFlows(client, destination, flows, "connections"));
+  const std::optional<store::VmRecord> record = recorder.ReadRecord(source_.vm);
+  if ((!record || record->move_counter <= source_.move_counter) &&
+      (intermediate == nullptr || EraseUsedTuples(client_, *intermediate, flows).ok())) {
+    RETURN_IF_ERROR(ImportFlows(client_, destination_, flows, "connections"));
   }
-  return CallHost(client, destination, "finish-import").status();
+  return CallHost(client_, destination_, "finish-import").status();
 }
 
 }  // namespace shardnat::operations

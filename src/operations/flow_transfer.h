@@ -1,20 +1,35 @@
 #pragma once
 
-// Copies what a host agent knows about a moving VM's flows to the agent of its next attachment.
-// A move works without that, but the sessions of finished flows then last until they are idle.
-
 #include "operations/operator_client.h"
 #include "operations/vm_recorder.h"
 
 namespace shardnat::operations {
 
-// Must precede the installation of `destination`.
-absl::Status StartFlowTransfer(OperatorClient& client, const wire::Attachment& source,
-                               const wire::Attachment& destination);
-// Must follow the removal of `source`, and precede the record of `destination`. A rollback passes
-// the `intermediate` attachment, after its removal, and the tuples that it has used are left out.
-absl::Status FinishFlowTransfer(OperatorClient& client, VmRecorder& recorder,
-                                const wire::Attachment& source, const wire::Attachment& destination,
-                                const wire::Attachment* intermediate = nullptr);
+// Copies what a host agent knows about a moving VM's flows to the agent of its next attachment.
+// A move works without that, but the sessions of finished flows then last until they are idle.
+class FlowTransfer {
+ public:
+  // Starts the transfer, which must precede the installation of `destination`.
+  FlowTransfer(OperatorClient& client, const wire::Attachment& source,
+               const wire::Attachment& destination);
+
+  // Removes the source from its host, and waits for an agent that restarts, whose flow table
+  // outlives it. Returns false if the source may remain there.
+  bool RemoveSource();
+  // Must follow the removal of the source, and precede the record of the destination. A rollback
+  // passes the `intermediate` attachment, after its removal, and the tuples that it has used are
+  // left out. The error is for the user of a command that has otherwise succeeded.
+  absl::Status Finish(VmRecorder& recorder, const wire::Attachment* intermediate = nullptr);
+
+ private:
+  absl::Status RetryRequest(const std::function<absl::Status()>& request);
+  absl::Status CopyFlows(VmRecorder& recorder, const wire::Attachment* intermediate);
+
+  OperatorClient& client_;
+  const wire::Attachment source_;
+  const wire::Attachment destination_;
+  absl::Status status_;     // The first error that prevents the copy.
+  Time deadline_ = kNever;  // For all retries together.
+};
 
 }  // namespace shardnat::operations

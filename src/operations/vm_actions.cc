@@ -51,13 +51,11 @@ absl::Status RestoreAttachment(OperatorClient& client, VmRecorder& recorder,
   ASSIGN_OR_RETURN(const wire::Key key, SelectSigningKey(client, {attachment.host}));
   ASSIGN_OR_RETURN(const Endpoint endpoint, WaitForHostEndpoint(client, attachment.host));
   const tunnel::AttachmentToken token = tunnel::IssueToken(key, attachment, endpoint);
-  const bool is_transferring =
-      !may_failed_remain && StartFlowTransfer(client, vm.attachment, token).ok();
+  std::optional<FlowTransfer> transfer;
+  if (!may_failed_remain) transfer.emplace(client, vm.attachment, token);
   RETURN_IF_ERROR(InstallAttachment(client, {token, vm.device}, kHostTimeout,
                                     is_on_host ? &vm.attachment : nullptr));
-  if (is_transferring) {
-    FinishFlowTransfer(client, recorder, vm.attachment, token, &failed).IgnoreError();
-  }
+  if (transfer) transfer->Finish(recorder, &failed).IgnoreError();  // The move fails in any case.
   return CommitReplacement(
       client, recorder, token, vm.attachment,
       may_failed_remain || MayHaveUnsavedRemoval(client, {ToString(failed.host)}));
@@ -122,12 +120,13 @@ absl::Status RefreshAttachment(OperatorClient& client, VmRecorder& recorder,
     ++attachment.move_counter;
   }
   const tunnel::AttachmentToken token = tunnel::IssueToken(keys.back(), attachment, endpoint);
+  absl::Status transfer_status;
   if (token != old_token) {
     RETURN_IF_ERROR(CheckNewestKey(client, keys, {&host, 1}));
-    const bool is_transferring = token.move_counter != old_token.move_counter &&
-                                 StartFlowTransfer(client, old_token, token).ok();
+    std::optional<FlowTransfer> transfer;
+    if (token.move_counter != old_token.move_counter) transfer.emplace(client, old_token, token);
     RETURN_IF_ERROR(SendAttachment(client, {token, vm.config.device}, &old_token));
-    if (is_transferring) FinishFlowTransfer(client, recorder, old_token, token).IgnoreError();
+    if (transfer) transfer_status = transfer->Finish(recorder);
   }
   if (!vm.HasState(AttachmentState::kNoDevice)) RETURN_IF_ERROR(WaitForAcceptance(client, token));
   store::VmRecord expected_record = MakeVmRecord(token);
@@ -135,8 +134,10 @@ absl::Status RefreshAttachment(OperatorClient& client, VmRecorder& recorder,
     expected_record.write_time_us = record->write_time_us;
     expected_record.is_retained = record->is_retained;
   }
-  if (record != nullptr && *record == expected_record) return absl::OkStatus();
-  return CommitReplacement(client, recorder, token, old_token, /*is_retained=*/false);
+  if (record == nullptr || *record != expected_record) {
+    RETURN_IF_ERROR(CommitReplacement(client, recorder, token, old_token, /*is_retained=*/false));
+  }
+  return transfer_status;
 }
 
 }  // namespace
@@ -203,7 +204,7 @@ absl::Status MoveVm(OperatorClient& client, VmRecorder& recorder, const Attached
                    SelectSigningKey(client, {old_attachment.host, token.host}));
   token = IssueAttachment(key, token, *endpoint);
 
-  const bool is_transferring = StartFlowTransfer(client, old_attachment, token).ok();
+  FlowTransfer transfer(client, old_attachment, token);
   absl::Status status = SendAttachment(client, destination);
   // Two agents on one machine cannot open the same device.
   const bool is_busy = IsDeviceBusy(status);
@@ -230,16 +231,13 @@ absl::Status MoveVm(OperatorClient& client, VmRecorder& recorder, const Attached
     return MakeError(status.code(), "{}; {}", std::string(status.message()), outcome);
   }
   // The shards refuse the old attachment from now on, and `vm refresh` removes it if this fails.
-  const bool may_remain_on_source =
-      token.host != old_attachment.host &&
-      !RemoveFromHost(client, old_attachment, DeviceAction::kDelete).ok();
+  const bool may_remain_on_source = token.host != old_attachment.host && !transfer.RemoveSource();
   // The first access to etcd, so that the VM does not wait for it.
-  if (is_transferring && !may_remain_on_source) {
-    FinishFlowTransfer(client, recorder, old_attachment, token).IgnoreError();
-  }
+  const absl::Status transfer_status = transfer.Finish(recorder);
   const bool is_retained =
       may_remain_on_source || MayHaveUnsavedRemoval(client, {ToString(old_attachment.host)});
-  return CommitReplacement(client, recorder, token, old_attachment, is_retained);
+  RETURN_IF_ERROR(CommitReplacement(client, recorder, token, old_attachment, is_retained));
+  return transfer_status;
 }
 
 absl::StatusOr<size_t> RefreshAttachments(OperatorClient& client, VmRecorder& recorder) {

@@ -26,6 +26,7 @@ tunnel::AttachmentToken IssueAttachment(const wire::Key& key, wire::Attachment a
 // Does not wait for silent hosts if another has the accepted attachment that etcd has recorded.
 absl::StatusOr<AttachedVm> FindCurrentAttachment(OperatorClient& client, VmId vm);
 // If `destination` fails, leaves the VM at `source`, or where another command has meanwhile put it.
+// Fails with kDataLoss if the VM has moved without its flow entries.
 absl::Status MoveVm(OperatorClient& client, VmRecorder& recorder, const AttachedVm& source,
                     config::VmConfig destination);
 

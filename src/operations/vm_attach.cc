@@ -157,15 +157,15 @@ class Attach {
       // With the same attachment, the host only creates a device that has been deleted.
       return Install(present_->config);
     }
-    const bool is_transferring =
-        present_ && present_->HasState(AttachmentState::kAccepted) &&
-        StartFlowTransfer(client_, present_->config.attachment, token).ok();
-    RETURN_IF_ERROR(Install({token, vm_.device}));
-    if (is_transferring) {
-      FinishFlowTransfer(client_, recorder_, present_->config.attachment, token).IgnoreError();
+    std::optional<FlowTransfer> transfer;
+    if (present_ && present_->HasState(AttachmentState::kAccepted)) {
+      transfer.emplace(client_, present_->config.attachment, token);
     }
+    RETURN_IF_ERROR(Install({token, vm_.device}));
+    const absl::Status transfer_status = transfer ? transfer->Finish(recorder_) : absl::OkStatus();
     RETURN_IF_ERROR(
         CommitReplacement(client_, recorder_, token, ToAttachment(record_), changes_host));
+    RETURN_IF_ERROR(transfer_status);
     return recorder_.GetError();
   }
 

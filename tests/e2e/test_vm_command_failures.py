@@ -1,12 +1,15 @@
 """A VM command that fails or overlaps another one neither cuts the VM off nor undoes the other."""
 
 import contextlib
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from harness.admin_proxy import delay_first_response
+from harness.churn import abort_connection, assert_delivery
+from harness.cluster import SERVER_ADDRESS
 from harness.vms import (configure_vms, distribute_keys, get_cluster_key_path, get_vm_states,
                          list_node_names, list_vms)
 from harness.waiting import wait_until
@@ -216,3 +219,49 @@ def test_move_does_not_sign_an_attachment_that_a_host_has_made_up(cluster):
     result = cluster.run("vm", "move", 7, "--host=host-1", check=False)
     assert result.returncode == 1 and "no key in cluster_key_file signed" in result.stderr
     assert "accepted" not in get_vm_states(cluster, 7).values()
+
+
+def reset_connection_unnoticed(cluster):
+    """Ends a connection of VM 1000 such that only its flow entry on host-0 shows that."""
+    listener = cluster.create_socket("internet")
+    listener.bind((SERVER_ADDRESS, 7000))
+    listener.listen()
+    client = cluster.create_socket("vm-1-0")
+    client.connect((SERVER_ADDRESS, 7000))
+    server = listener.accept()[0]
+    assert_delivery(server, client)
+    cluster.run_in("vm-1-0", "nft", "add table ip test;",
+                   "add chain ip test output { type filter hook output priority 0; policy drop; }")
+    abort_connection(server)
+
+
+@pytest.mark.parametrize("node, path", [("host-0", "/v1/underlay"), ("host-1", "/v1/vms/attach")],
+                         ids=["before_the_attach", "after_the_attach"])
+def test_move_copies_the_flow_entries_of_an_agent_that_crashes(start_cluster, node, path):
+    cluster = start_cluster(shards=2, settings={"timeouts.tcp_closed": "5s"})
+    reset_connection_unnoticed(cluster)
+    restart = threading.Timer(1, cluster.start_node, ["host-0"])
+
+    def crash_source():
+        cluster.crash_node("host-0")
+        restart.start()
+
+    with delay_first_response(cluster, node, path, crash_source):
+        cluster.run(*MOVE)
+    restart.join()
+    assert get_vm_states(cluster, 1000) == {"host-1": "accepted"}
+    wait_until(lambda: not cluster.run_json("session", "list")["sessions"], "the session ends", 15)
+
+
+@pytest.mark.parametrize("crashed_host", ["host-0", "host-1"])
+def test_move_that_cannot_copy_the_flow_entries_fails(cluster, crashed_host):
+    def crash_agent():
+        cluster.crash_node(crashed_host)
+        if crashed_host == "host-1":  # It loses the packets that the import must see.
+            cluster.start_node(crashed_host)
+
+    with delay_first_response(cluster, "host-1", "/v1/vms/attach", crash_agent):
+        result = cluster.run(*MOVE, check=False)
+    assert result.returncode == 1
+    assert "VM 1000 is on host-1, but its flow entries were not copied" in result.stderr
+    assert get_settled_hosts(cluster) == {"host-1"}

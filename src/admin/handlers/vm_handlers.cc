@@ -78,10 +78,16 @@ void AddFlowTransferHandlers(Server& server, server::HostServer& node) {
         body.value("connections", std::vector<host::ExportedConnection>())};
     return call_agent([&](HostAgent& agent, Time now) { agent.ImportFlows(now, key, flows); });
   });
-  server.AddCallHandler("/v1/vms/flows/finish-import", [call_agent](const json& body) {
-    const host::AttachmentKey key = ParseAttachmentKey(body);
-    return call_agent([&](HostAgent& agent, Time) { agent.FinishImport(key); });
-  });
+  server.AddCallHandler(
+      "/v1/vms/flows/finish-import", [&node](const json& body) -> absl::StatusOr<json> {
+        const host::AttachmentKey key = ParseAttachmentKey(body);
+        bool was_importing = false;
+        RETURN_IF_ERROR(node.RunOnWorker(
+            0, [&](HostAgent& agent, Time) { was_importing = agent.FinishImport(key); }));
+        if (!was_importing)
+          return MakeFailedPrecondition("the agent has restarted, or the import has expired");
+        return json::object();
+      });
 }
 
 }  // namespace
