@@ -33,6 +33,25 @@ two kernel modules. The test now demands the report while such a connection exis
 
 **Fix.** A failure is cached for 1 s too. The tester's script then measured 11.4 s and 3%. A new session is noticed up to 1 s later. Test: `BgpSessionCheckTest`.
 
-**Not fixed.** The wait of 10 s itself. Two replicas without sessions also look like the first two to notice a hung peer, which would not learn a third shard's routes.
+## The wait of 10 s
+
+Two replicas without sessions also look like the first two to notice a hung peer, which would not learn a third shard's routes.
 With a wait of 2 s, the slice moved within 3 s and the hung peer's test passed 3 of 3 runs. But that covers only a keepalive and a retry interval of 1 s, as in the local cluster, so it was not kept.
-`test_slice_leaves_two_replicas_without_bgp_sessions` is expected to fail.
+
+**Fix.** Evidence replaces the wait. Each shard reports how long ago its session changed, and how long ago its neighbor last sent data. If another shard's session is older than
+this shard's loss and has received data since, the neighbor works, whatever its timers are. A hung neighbor has been silent for a hold time when the first session ends, and a crashed
+one sends nothing afterwards. The 10 s remain for sessions that have just returned, and for keepalives that are further apart.
+
+The time of the last data is only in `sock_diag`, so the check now needs the modules `inet_diag` and `tcp_diag`, which Debian's kernel loads on demand. It runs twice a second.
+On the BGP fabric a report now changes at every probe, which costs each link in use ten small messages a second.
+
+The first version failed 5 of 6 runs: the owner tried the other shards 300 ms after its loss, before their next keepalive, and then not again for a hold-down.
+It now keeps a usable learner until that learner's report decides. That still failed 5 of 5: at the cluster's start all shards had lacked a session, and those attempts
+blocked the candidates too. Only attempts of the current outage count now.
+
+| Option | Why not |
+|---|---|
+| No wait if no process listens on port 179 | It covers a dead local daemon, but not a hung one or a session that the neighbor has disabled |
+| Compare with the last check that saw the session | After a neighbor's crash, another shard's last keepalive can follow that check |
+
+**Test.** `test_slice_leaves_two_replicas_without_bgp_sessions` was an expected failure. `test_crash_of_the_border_routers_daemon_moves_no_slice` and `BgpOutageTest` are new.

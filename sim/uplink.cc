@@ -29,7 +29,7 @@ struct ProbeTask {
     for (int count = 0; count < extra_pings.sent_count; ++count) {
       extra_pings.answered_count += is_answered() ? 1 : 0;
     }
-    const bool has_changed = monitor.RecordProbe(result, absl::OkStatus(), extra_pings);
+    const bool has_changed = monitor.RecordProbe(result, /*bgp_session=*/{}, extra_pings);
     if (std::exchange(is_measurement_requested, false)) monitor.StartMeasurement();
     for (const auto& worker : workers) {
       is_measurement_requested |=

@@ -6,9 +6,9 @@
 
 namespace shardnat::io {
 
-absl::StatusOr<NetlinkSocket> NetlinkSocket::Open() {
+absl::StatusOr<NetlinkSocket> NetlinkSocket::Open(int protocol) {
   NetlinkSocket netlink;
-  netlink.socket_.reset(mnl_socket_open2(NETLINK_ROUTE, SOCK_CLOEXEC));
+  netlink.socket_.reset(mnl_socket_open2(protocol, SOCK_CLOEXEC));
   if (netlink.socket_ == nullptr) {
     return absl::ErrnoToStatus(errno, "cannot create a netlink socket");
   }

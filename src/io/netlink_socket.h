@@ -14,12 +14,12 @@
 
 namespace shardnat::io {
 
-// Sends one rtnetlink request at a time to the network namespace in which it was opened.
+// Sends one netlink request at a time to the network namespace in which it was opened.
 class NetlinkSocket {
  public:
   using ReplyHandler = std::function<void(const nlmsghdr& reply)>;
 
-  static absl::StatusOr<NetlinkSocket> Open();
+  static absl::StatusOr<NetlinkSocket> Open(int protocol = NETLINK_ROUTE);
 
   // Starts a request whose fixed part is `header`. Add its attributes with mnl_attr_put().
   template <typename Header>

@@ -121,7 +121,8 @@ Time Reconfigurer::ReconfigureReplicas(Time now) {
   } else if (preferred_buddy && preferred_buddy != records_.record().buddy) {
     log_.StartLearner(now, *preferred_buddy);
   } else if (reason != Reason::kNone) {
-    const auto replacement = selector_.FindReplacement(now, search_start_, GetRequirement(reason));
+    const auto replacement =
+        selector_.FindReplacement(now, search_start_, GetRequirement(now, reason));
     if (replacement) log_.StartLearner(now, *replacement);
     const Duration step = context_.settings.candidate_timeout;
     return now + step - (now - search_start_) % step;
@@ -133,7 +134,7 @@ std::optional<store::ReplicaId> Reconfigurer::FindPreferredBuddy(Time now) {
   const std::optional<store::ReplicaId> better_buddy = selector_.FindBetterBuddy(now);
   const OutgoingStream* learner = log_.learner();
   const std::optional<store::ReplicaId> buddy_in_other_domain = selector_.FindBuddyInOtherDomain(
-      now, GetRequirement(Reason::kFailed).retry_delay,
+      now, GetRequirement(now, Reason::kFailed).retry_delay,
       learner != nullptr ? std::optional(learner->follower()) : std::nullopt);
   return buddy_in_other_domain ? buddy_in_other_domain : better_buddy;
 }
@@ -160,11 +161,12 @@ Reconfigurer::Reason Reconfigurer::AssessBuddy(Time now) {
   return are_both_unusable ? Reason::kBothUnusable : Reason::kNone;
 }
 
-BuddySelector::Requirement Reconfigurer::GetRequirement(Reason reason) const {
+BuddySelector::Requirement Reconfigurer::GetRequirement(Time now, Reason reason) const {
   // Only a learner reports its health, and in an outage of the whole fabric every slice searches.
+  // An attempt during an earlier outage says nothing about this one.
   if (reason == Reason::kBothUnusable) {
     return {.min_eligibility = Eligibility::kEvacuating,
-            .retry_delay = context_.settings.hold_down,
+            .retry_delay = std::min(context_.settings.hold_down, now - impaired_since_),
             .max_candidate_count = kMaxHealthSearchCount};
   }
   const bool accepts_draining =
@@ -188,12 +190,16 @@ void Reconfigurer::DriveLearner(Time now, Reason reason,
                                    log_.buddy()->health() != Health::kUnusable;
   const bool is_rejected =
       is_worse_than_buddy || learner.IsUnusable() || (learner.IsImpaired() && !accepts_impaired);
-  const bool has_failed = IsFailure(learner.GetProtection(now)) ||
-                          (reason != Reason::kFailed && is_rejected) ||
-                          (reason == Reason::kBothUnusable && !learner.IsHealthier());
+  const bool has_failed =
+      IsFailure(learner.GetProtection(now)) || (reason != Reason::kFailed && is_rejected) ||
+      (reason == Reason::kBothUnusable && learner.health() == Health::kUnusable);
   const bool is_needed = reason != Reason::kNone || preferred_buddy == learner.follower();
   if (!has_failed && is_needed) {
-    if (!log_.CanProposeLearner()) return;
+    // A usable learner may yet show that it shares this worker's BGP outage.
+    if (!log_.CanProposeLearner() || (reason == Reason::kBothUnusable && !learner.IsHealthier() &&
+                                      !log_.is_learner_proposed())) {
+      return;
+    }
     // Until the store answers a proposal, every commit needs both the buddy and the learner.
     // A store whose quota is full answers only reads, so an optional change needs more than a read.
     const bool is_new_proposal = !log_.is_learner_proposed();

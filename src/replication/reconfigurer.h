@@ -35,7 +35,7 @@ class Reconfigurer {
 
   std::optional<store::ReplicaId> FindPreferredBuddy(Time now);
   Reason AssessBuddy(Time now);
-  BuddySelector::Requirement GetRequirement(Reason reason) const;
+  BuddySelector::Requirement GetRequirement(Time now, Reason reason) const;
   void DriveLearner(Time now, Reason reason, std::optional<store::ReplicaId> preferred_buddy);
   bool ShouldHandOff(Time now, std::optional<store::ReplicaId> failback_target) const;
   bool ShouldYieldToBuddy(Time now);

@@ -81,9 +81,31 @@ TEST_F(BuddyReplacementTest, OwnerWithoutABgpSessionKeepsItsOnlyUsableBuddy) {
   GetFaults(kShardB).health = Health::kUnusable;
   ASSERT_TRUE(RunUntilProtected(kShardA, kShardD));
   GetFaults(kShardA).health = Health::kUnusable;
-  GetFaults(kShardA).uplink.flags =
-      UplinkReport::kNoBgpSessionFlag | UplinkReport::kRecentBgpChangeFlag;
+  GetFaults(kShardA).uplink = {.flags = UplinkReport::kNoBgpSessionFlag, .bgp_change_age = 0};
   EXPECT_FALSE(RunUntilProtected(kShardA, kShardB, 20s));
+}
+
+TEST_F(BuddyReplacementTest, PairWithoutBgpSessionsMovesAtTheLearnersNextKeepalive) {
+  for (const auto shard : {kShardA, kShardB}) {
+    GetFaults(shard).health = Health::kUnusable;
+    GetFaults(shard).uplink = {.flags = UplinkReport::kNoBgpSessionFlag, .bgp_change_age = 10};
+  }
+  RunFor(1s);
+  EXPECT_TRUE(RunUntilProtected(kShardA, kShardB, 10ms));
+  GetFaults(kShardC).uplink.bgp_data_age = 0;
+  GetFaults(kShardD).uplink.bgp_data_age = 0;
+  EXPECT_TRUE(RunUntil(1s, [&] { return IsTranslating(kShardC) || IsTranslating(kShardD); }));
+}
+
+TEST_F(BuddyReplacementTest, SearchDuringAnEarlierOutageDelaysNoLaterOne) {
+  for (const auto shard : {kShardA, kShardB, kShardC, kShardD})
+    GetFaults(shard).health = Health::kUnusable;
+  RunFor(1s);
+  for (const auto shard : {kShardA, kShardB, kShardC, kShardD})
+    GetFaults(shard).health = Health::kHealthy;
+  RunFor(500ms);
+  for (const auto shard : {kShardA, kShardB}) GetFaults(shard).health = Health::kUnusable;
+  EXPECT_TRUE(RunUntil(1s, [&] { return IsTranslating(kShardC) || IsTranslating(kShardD); }));
 }
 
 using LargeClusterTest = ReplicaFixture<12>;

@@ -31,10 +31,12 @@ struct UplinkReport {
   static constexpr uint8_t kLossyFlag = 1;
   static constexpr uint8_t kSilentFlag = 2;
   static constexpr uint8_t kNoBgpSessionFlag = 4;
-  static constexpr uint8_t kRecentBgpChangeFlag = 8;  // The session has just started or ended.
   // The shard has lost a ping, and asks the other replicas to measure their uplinks as it does.
-  static constexpr uint8_t kRequestsMeasurementFlag = 16;
+  static constexpr uint8_t kRequestsMeasurementFlag = 8;
   static constexpr uint8_t kNoMeasurement = UINT8_MAX;
+  // In probes. Shards' sessions with one neighbor end up to a keepalive interval apart, and return
+  // up to a retry apart.
+  static constexpr uint8_t kMaxBgpAge = 100;
 
   bool operator==(const UplinkReport&) const = default;
   bool HasFlag(uint8_t flag) const { return (flags & flag) != 0; }
@@ -52,10 +54,16 @@ struct UplinkReport {
                 {other.probe_count, other.loss_count}, kMaxLossDifference) ||
             (has_measured_together && measurement.ExceedLossesOf(other.measurement)));
   }
-  // Whether this uplink lacks only a BGP session, and may be about to become like `other`.
+  // Whether this uplink lacks only a BGP session, and may be about to become like `other`. That is
+  // ruled out if the session of `other` has lasted since this one ended, and has received data.
   bool MayShareBgpOutageWith(const UplinkReport& other) const {
-    return HasFlag(kNoBgpSessionFlag) && !HasFlag(kSilentFlag) &&
-           (HasFlag(kRecentBgpChangeFlag) || other.HasFlag(kRecentBgpChangeFlag));
+    constexpr int kMaxReportDelay = 3;  // In probes.
+    if (!HasFlag(kNoBgpSessionFlag) || HasFlag(kSilentFlag)) return false;
+    const bool may_end_too =
+        bgp_change_age < kMaxBgpAge && other.bgp_data_age + kMaxReportDelay >= bgp_change_age;
+    const bool may_return_too =
+        other.bgp_change_age < std::min<int>(bgp_change_age + kMaxReportDelay, kMaxBgpAge);
+    return may_end_too || may_return_too;
   }
 
   uint8_t probe_count = 0;  // The recent probes, of which `loss_count` lost their first ping.
@@ -63,6 +71,8 @@ struct UplinkReport {
   PingCounts measurement{};                  // The extra pings of the last measurement.
   uint8_t measurement_age = kNoMeasurement;  // In probes, since its start.
   uint8_t flags = 0;
+  uint8_t bgp_change_age = kMaxBgpAge;  // In probes, since the session started or ended.
+  uint8_t bgp_data_age = kMaxBgpAge;    // In probes, since a neighbor last sent data.
 };
 
 }  // namespace shardnat::replication

@@ -1,57 +1,67 @@
 #include "server/bgp_session_check.h"
 
-#include <string_view>
-#include <vector>
+#include <linux/inet_diag.h>
+#include <linux/sock_diag.h>
+#include <linux/tcp.h>
+#include <netinet/in.h>
 
-#include "absl/strings/str_split.h"
+#include <algorithm>
+#include <cstring>
+#include <optional>
+
 #include "base/status.h"
-#include "os/file.h"
+#include "io/netlink_socket.h"
 
 namespace shardnat::server {
 namespace {
 
-// Whether `socket_table`, in the format of /proc/net/tcp, has an established connection from or to
-// the BGP port that a process has accepted or opened, and on which the neighbor has sent data.
-bool HasBgpConnection(std::string_view socket_table) {
-  enum Column : uint8_t {
-    kLocalEndpoint = 1,
-    kRemoteEndpoint = 2,
-    kState = 3,
-    kInode = 9,               // 0 until a process accepts the connection.
-    kDelayedAckTimeout = 13,  // 0 until the first data arrives.
-  };
-  constexpr std::string_view kPortSuffix = ":00B3";  // 179.
-  constexpr std::string_view kEstablished = "01";
-  for (const absl::string_view line :
-       absl::StrSplit(absl::string_view(socket_table.data(), socket_table.size()), '\n')) {
-    const std::vector<std::string> row = absl::StrSplit(line, ' ', absl::SkipEmpty());
-    // The kernel also completes handshakes for a daemon that hangs, here or at the neighbor.
-    if (row.size() > kInode && row[kState] == kEstablished && row[kInode] != "0" &&
-        row[kDelayedAckTimeout] != "0" &&
-        (row[kLocalEndpoint].ends_with(kPortSuffix) || row[kRemoteEndpoint].ends_with(kPortSuffix)))
-      return true;
-  }
-  return false;
+constexpr uint16_t kBgpPort = 179;
+constexpr uint32_t kEstablishedStateMask = 1 << 1;
+
+// Returns the time since a socket's last data, unless the socket is no BGP session.
+std::optional<Duration> GetSessionSilence(const nlmsghdr& reply) {
+  const auto& socket = *static_cast<const inet_diag_msg*>(mnl_nlmsg_get_payload(&reply));
+  const Bytes attribute =
+      io::FindAttribute(io::GetAttributes(reply, sizeof(socket)), INET_DIAG_INFO);
+  const bool is_bgp =
+      ntohs(socket.id.idiag_sport) == kBgpPort || ntohs(socket.id.idiag_dport) == kBgpPort;
+  if (!is_bgp || attribute.empty()) return std::nullopt;
+  tcp_info info{};
+  std::memcpy(&info, attribute.data(), std::min(attribute.size(), sizeof(info)));
+  // The kernel also completes handshakes for a daemon that hangs. If it is the local one, the
+  // socket has no inode, and if it is the neighbor's, no data arrives.
+  if (socket.idiag_inode == 0 || info.tcpi_data_segs_in == 0) return std::nullopt;
+  return std::chrono::milliseconds(info.tcpi_last_data_recv);
 }
 
-absl::Status ReadSessionStatus() {
-  constexpr size_t kMaxTableSize = 64 << 20;
-  for (const char* path : {"/proc/thread-self/net/tcp", "/proc/thread-self/net/tcp6"}) {
-    const absl::StatusOr<std::string> table = os::ReadFile(path, kMaxTableSize);
-    if (absl::IsNotFound(table.status())) continue;  // The kernel has no IPv6.
-    RETURN_IF_ERROR(table.status());
-    if (HasBgpConnection(*table)) return absl::OkStatus();
+// Returns the least GetSessionSilence() of all sockets.
+absl::StatusOr<Duration> ReadSessionSilence() {
+  ASSIGN_OR_RETURN(io::NetlinkSocket netlink, io::NetlinkSocket::Open(NETLINK_SOCK_DIAG));
+  Duration silence = Duration::max();
+  for (const uint8_t family : {AF_INET, AF_INET6}) {
+    netlink.BeginRequest(SOCK_DIAG_BY_FAMILY, NLM_F_DUMP,
+                         inet_diag_req_v2{.sdiag_family = family,
+                                          .sdiag_protocol = IPPROTO_TCP,
+                                          .idiag_ext = 1 << (INET_DIAG_INFO - 1),
+                                          .idiag_states = kEstablishedStateMask});
+    RETURN_IF_ERROR(netlink.SendRequest(
+        "cannot list TCP sockets, which needs the kernel module tcp_diag",
+        [&](const nlmsghdr& reply) {
+          silence = std::min(silence, GetSessionSilence(reply).value_or(Duration::max()));
+        }));
   }
+  if (silence != Duration::max()) return silence;
   return MakeFailedPrecondition("no BGP session is established; check the routing daemon");
 }
 
 }  // namespace
 
 absl::Status BgpSessionCheck::CheckSession(Time now) {
-  if (now - 1s < read_time_) return status_;
+  if (now - kReadInterval < read_time_) return status_;
   read_time_ = now;
-  status_ = ReadSessionStatus();
-  has_seen_session_ |= status_.ok();
+  const absl::StatusOr<Duration> silence = ReadSessionSilence();
+  if (silence.ok()) last_data_time_ = now - *silence;
+  status_ = silence.status();
   return status_;
 }
 

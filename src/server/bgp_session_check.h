@@ -9,15 +9,19 @@ namespace shardnat::server {
 // daemon has installed do not tell, because they outlast its crash.
 class BgpSessionCheck {
  public:
-  // Checks the calling thread's network namespace. A result stands for a second, because the
-  // kernel needs tens of milliseconds to list its sockets.
+  // The kernel needs milliseconds to list its sockets, so a result stands for this long.
+  static constexpr Duration kReadInterval = 500ms;
+
+  // Checks the calling thread's network namespace.
   absl::Status CheckSession(Time now);
-  bool HasSeenSession() const { return has_seen_session_; }
+  bool HasSeenSession() const { return last_data_time_ != Time::min(); }
+  // When a neighbor is last known to have sent data, such as a keepalive, or Time::min().
+  Time GetLastDataTime() const { return last_data_time_; }
 
  private:
   Time read_time_ = Time::min();
   absl::Status status_;
-  bool has_seen_session_ = false;
+  Time last_data_time_ = Time::min();
 };
 
 }  // namespace shardnat::server

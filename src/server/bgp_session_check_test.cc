@@ -2,6 +2,8 @@
 
 #include <sys/socket.h>
 
+#include <thread>
+
 #include "io/socket_address.h"
 #include "os/testing/network_namespace_fixture.h"
 
@@ -27,8 +29,12 @@ TEST_F(BgpSessionCheckTest, NeighborsFirstDataIsNoticedAtTheNextRead) {
   char byte = 0;
   ASSERT_EQ(send(neighbor.Get(), &byte, 1, 0), 1);
   ASSERT_EQ(recv(client.Get(), &byte, 1, 0), 1);
-  EXPECT_FALSE(check.CheckSession(kStart + 900ms).ok());
-  EXPECT_EQ(check.CheckSession(kStart + 1s), absl::OkStatus());
+  constexpr Time kNextReadTime = kStart + BgpSessionCheck::kReadInterval;
+  EXPECT_FALSE(check.CheckSession(kNextReadTime - 1ms).ok());
+  std::this_thread::sleep_for(50ms);
+  EXPECT_EQ(check.CheckSession(kNextReadTime), absl::OkStatus());
+  EXPECT_LE(check.GetLastDataTime(), kNextReadTime - 40ms);  // The kernel counts in jiffies.
+  EXPECT_GT(check.GetLastDataTime(), kNextReadTime - 1min);
 }
 
 }  // namespace

@@ -105,12 +105,14 @@ absl::Status ShardServer::StartWorkers() {
                               bgp_session = BgpSessionCheck()](
                                  absl::Status result, shard::ExtraPings extra_pings) mutable {
     if (watchdog_) watchdog_->SendHeartbeat();
-    absl::Status session_status;
+    shard::BgpSession session;
     // Pings leave through the kernel, and so miss a driver that refuses XDP's frames.
     absl::Status program_status = fast_path_->GetRedirectStatus();
     // On the BGP fabric no router probes the shard, and no packet arrives without these two.
     if (slice_exporter_) {
-      session_status = bgp_session.CheckSession(os::ReadClock());
+      const Time now = os::ReadClock();
+      session.status = bgp_session.CheckSession(now);
+      if (session.status.ok()) session.silence = now - bgp_session.GetLastDataTime();
       program_status.Update(fast_path_->GetProgramStatus());
     }
     if (!program_status.ok()) {
@@ -118,7 +120,7 @@ absl::Status ShardServer::StartWorkers() {
       extra_pings = {};
     }
     const absl::Status previous_status = monitor.status();
-    if (monitor.RecordProbe(result, session_status, extra_pings)) {
+    if (monitor.RecordProbe(result, session, extra_pings)) {
       HandleUplinkChange(monitor, previous_status);
     }
     if (PollMeasurementRequests()) monitor.StartMeasurement();

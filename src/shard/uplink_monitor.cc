@@ -28,9 +28,6 @@ constexpr int kMeasurementProbeCount = 15;
 constexpr int kMinMeasuredLossCount = 12;
 constexpr int kMaxPingsPerMeasuredLoss = 6;
 
-// The sessions with one peer end up to a keepalive interval apart, and return a retry apart.
-constexpr Duration kMaxBgpSessionSkew = 10s;
-
 absl::Status MakeLossError() {
   return absl::DataLossError("the uplink loses or delays ICMP echo requests");
 }
@@ -50,13 +47,10 @@ void UplinkMonitor::StartMeasurement() {
 
 bool UplinkMonitor::IsMeasuring() const { return measurement_age_ < kMeasurementProbeCount; }
 
-bool UplinkMonitor::RecordProbe(const absl::Status& result, const absl::Status& bgp_session,
+bool UplinkMonitor::RecordProbe(const absl::Status& result, const BgpSession& bgp_session,
                                 ExtraPings extra_pings) {
   const std::pair previous(status(), GetReport());
-  const bool has_session_changed = probe_count_ > 0 && bgp_session.ok() != bgp_session_.ok();
-  bgp_change_probe_count_ = has_session_changed ? int{kMaxBgpSessionSkew / kProbeInterval}
-                                                : std::max(bgp_change_probe_count_ - 1, 0);
-  bgp_session_ = bgp_session;
+  UpdateBgpSession(bgp_session);
   probe_count_ = std::min(probe_count_ + 1, kHistorySize);
   UpdateSilence(extra_pings.answered_count > 0 ? absl::OkStatus() : result);
   UpdateLoss(result);
@@ -81,6 +75,13 @@ void UplinkMonitor::UpdateMeasurement(const absl::Status& result, ExtraPings ext
     StartMeasurement();
     requests_measurement_ = true;
   }
+}
+
+void UplinkMonitor::UpdateBgpSession(const BgpSession& session) {
+  const bool has_changed = probe_count_ > 0 && session.status.ok() != bgp_session_.ok();
+  bgp_change_age_ = has_changed ? 0 : std::min<int>(bgp_change_age_ + 1, UplinkReport::kMaxBgpAge);
+  bgp_data_age_ = std::min<int64_t>(session.silence / kProbeInterval, UplinkReport::kMaxBgpAge);
+  bgp_session_ = session.status;
 }
 
 void UplinkMonitor::UpdateSilence(const absl::Status& result) {
@@ -116,13 +117,14 @@ UplinkReport UplinkMonitor::GetReport() const {
   const int flags = (loss_.ok() ? 0 : UplinkReport::kLossyFlag) |
                     (silence_.ok() ? 0 : UplinkReport::kSilentFlag) |
                     (bgp_session_.ok() ? 0 : UplinkReport::kNoBgpSessionFlag) |
-                    (bgp_change_probe_count_ == 0 ? 0 : UplinkReport::kRecentBgpChangeFlag) |
                     (requests_measurement_ ? UplinkReport::kRequestsMeasurementFlag : 0);
   return {.probe_count = static_cast<uint8_t>(probe_count_),
           .loss_count = static_cast<uint8_t>(losses_.count()),
           .measurement = measurement_,
           .measurement_age = measurement_age_,
-          .flags = static_cast<uint8_t>(flags)};
+          .flags = static_cast<uint8_t>(flags),
+          .bgp_change_age = bgp_change_age_,
+          .bgp_data_age = bgp_data_age_};
 }
 
 }  // namespace shardnat::shard

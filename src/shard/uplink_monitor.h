@@ -14,6 +14,11 @@ struct ExtraPings {
   int answered_count = 0;
 };
 
+struct BgpSession {
+  absl::Status status;                 // OK unless a required session is missing.
+  Duration silence = Duration::max();  // Since a neighbor last sent data.
+};
+
 // Decides from periodic probes whether a shard's uplink works. It counts probes and measures no
 // time, so a pause of the process is no failure.
 //
@@ -31,9 +36,8 @@ class UplinkMonitor {
   // Starts a measurement unless one is recent. Call it when a peer requests one.
   void StartMeasurement();
   // `result` is OK if the probe's first ping was answered, and kDataLoss if only some gateways
-  // answered it. `bgp_session` is OK unless a required session is missing. Returns whether status()
-  // or GetReport() has changed.
-  bool RecordProbe(const absl::Status& result, const absl::Status& bgp_session = absl::OkStatus(),
+  // answered it. Returns whether status() or GetReport() has changed.
+  bool RecordProbe(const absl::Status& result, const BgpSession& bgp_session = {},
                    ExtraPings extra_pings = {});
   absl::Status status() const;
   replication::UplinkReport GetReport() const;
@@ -48,6 +52,7 @@ class UplinkMonitor {
 
   bool IsMeasuring() const;
   void UpdateMeasurement(const absl::Status& result, ExtraPings extra_pings);
+  void UpdateBgpSession(const BgpSession& session);
   void UpdateSilence(const absl::Status& result);
   void UpdateLoss(const absl::Status& result);
 
@@ -62,8 +67,9 @@ class UplinkMonitor {
   uint8_t measurement_age_ = replication::UplinkReport::kNoMeasurement;
   bool requests_measurement_ = false;
   int consecutive_failure_count_ = 0;
-  int missing_answer_count_ = 0;    // Until `silence_` ends.
-  int bgp_change_probe_count_ = 0;  // Until the session's last change is no longer recent.
+  int missing_answer_count_ = 0;  // Until `silence_` ends.
+  uint8_t bgp_change_age_ = replication::UplinkReport::kMaxBgpAge;
+  uint8_t bgp_data_age_ = replication::UplinkReport::kMaxBgpAge;
 };
 
 }  // namespace shardnat::shard

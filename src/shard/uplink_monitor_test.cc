@@ -40,7 +40,7 @@ TEST(UplinkMonitorTest, LossCountsOnlyAgainstAnUplinkThatIsKnownToBeBetter) {
 // Loses the first ping, and `extra_loss_count` of the others.
 void RecordLossyProbe(UplinkMonitor& monitor, int extra_loss_count) {
   const int count = monitor.GetExtraPingCount();
-  monitor.RecordProbe(absl::UnavailableError("lost"), absl::OkStatus(),
+  monitor.RecordProbe(absl::UnavailableError("lost"), {},
                       {count, std::max(0, count - extra_loss_count)});
 }
 
@@ -62,7 +62,7 @@ TEST(UplinkMonitorTest, RequestsOfPeersCauseFewExtraPings) {
     monitor.StartMeasurement();
     const int count = monitor.GetExtraPingCount();
     extra_count += count;
-    monitor.RecordProbe(absl::OkStatus(), absl::OkStatus(), {count, count});
+    monitor.RecordProbe(absl::OkStatus(), {}, {count, count});
     ASSERT_FALSE(monitor.GetReport().HasFlag(replication::UplinkReport::kRequestsMeasurementFlag));
   }
   EXPECT_GT(extra_count, 0);
@@ -75,7 +75,7 @@ TEST(UplinkMonitorTest, MeasurementCountsOnlyAgainstAConcurrentOne) {
     monitor.StartMeasurement();
     for (int index = 0; index < probe_count; ++index) {
       const int count = monitor.GetExtraPingCount();
-      monitor.RecordProbe(absl::OkStatus(), absl::OkStatus(), {count, count});
+      monitor.RecordProbe(absl::OkStatus(), {}, {count, count});
     }
     return monitor.GetReport();
   };
@@ -91,8 +91,8 @@ TEST(UplinkMonitorTest, MissingBgpSessionCountsOnlyOnceBothSessionsAreStable) {
   const auto is_shared_after = [&](int probe_count, const absl::Status& first_session,
                                    const absl::Status& second_session) {
     for (int index = 0; index < probe_count; ++index) {
-      first.RecordProbe(absl::OkStatus(), first_session);
-      second.RecordProbe(absl::OkStatus(), second_session);
+      first.RecordProbe(absl::OkStatus(), {first_session});
+      second.RecordProbe(absl::OkStatus(), {second_session});
     }
     return first.GetReport().MayShareBgpOutageWith(second.GetReport());
   };
@@ -104,6 +104,48 @@ TEST(UplinkMonitorTest, MissingBgpSessionCountsOnlyOnceBothSessionsAreStable) {
   EXPECT_FALSE(is_shared_after(200, down, down));
   EXPECT_TRUE(is_shared_after(90, down, up));
   EXPECT_FALSE(is_shared_after(20, down, up));
+}
+
+class BgpOutageTest : public testing::Test {
+ protected:
+  // Returns whether the first shard's outage may be shared after `duration`, in which it has no
+  // session and the second shard has one, whose neighbor sent data at the start if `has_keepalive`.
+  bool IsSharedAfter(Duration duration, bool has_keepalive) {
+    if (has_keepalive) silence_ = 0s;
+    for (; duration > 0s; duration -= UplinkMonitor::kProbeInterval) {
+      silence_ += UplinkMonitor::kProbeInterval;
+      first_.RecordProbe(absl::OkStatus(), missing_session_);
+      second_.RecordProbe(absl::OkStatus(), {.silence = silence_});
+    }
+    return first_.GetReport().MayShareBgpOutageWith(second_.GetReport());
+  }
+
+  const BgpSession missing_session_{absl::FailedPreconditionError("no session")};
+  UplinkMonitor first_;
+  UplinkMonitor second_;
+  Duration silence_{};
+};
+
+TEST_F(BgpOutageTest, KeepaliveOnAnOlderSessionShowsThatTheOutageIsLocal) {
+  second_.RecordProbe(absl::OkStatus(), missing_session_);
+  for (int index = 0; index < 10; ++index) {
+    first_.RecordProbe(absl::OkStatus());
+    second_.RecordProbe(absl::OkStatus());
+  }
+  EXPECT_TRUE(IsSharedAfter(900ms, /*has_keepalive=*/true));  // It may precede the outage.
+  EXPECT_FALSE(IsSharedAfter(100ms, /*has_keepalive=*/true));
+  EXPECT_FALSE(IsSharedAfter(5s, /*has_keepalive=*/false));
+}
+
+TEST_F(BgpOutageTest, KeepaliveOnASessionThatHasJustReturnedShowsNothing) {
+  first_.RecordProbe(absl::OkStatus());
+  second_.RecordProbe(absl::OkStatus());
+  for (int index = 0; index < 20; ++index) {
+    first_.RecordProbe(absl::OkStatus(), missing_session_);
+    second_.RecordProbe(absl::OkStatus(), missing_session_);
+  }
+  for (int second = 0; second < 9; ++second) EXPECT_TRUE(IsSharedAfter(1s, /*has_keepalive=*/true));
+  EXPECT_FALSE(IsSharedAfter(2s, /*has_keepalive=*/true));
 }
 
 }  // namespace

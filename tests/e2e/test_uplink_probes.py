@@ -12,7 +12,6 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import SERVER_ADDRESS, run_command
-from harness.known_issues import check_promise, known_issue
 from harness.traffic import find_slice
 from harness.waiting import wait_until
 
@@ -173,7 +172,7 @@ def test_hang_of_the_border_routers_daemon_moves_no_slice(start_cluster):
             wait_for_uplink_problem(cluster, shard, "no BGP session")
         wait_until(lambda: count_unaccepted_connections() >= len(shards),
                    "the border router's kernel has completed each shard's next handshake")
-        time.sleep(1.5)  # A node checks its session each second.
+        time.sleep(1.5)  # A node checks its session twice a second.
         for shard in shards:
             assert "no BGP session" in (cluster.get_node_status(shard)["uplink_problem"] or "")
         assert cluster.get_status()["state"] != "healthy"
@@ -184,7 +183,16 @@ def test_hang_of_the_border_routers_daemon_moves_no_slice(start_cluster):
     assert get_epochs() == epochs
 
 
-@known_issue("a lost BGP session counts only after 10 s")
+def test_crash_of_the_border_routers_daemon_moves_no_slice(start_cluster):
+    cluster = start_cluster(shards=4, hosts=1, tenants=1, fabric="bgp")
+    epochs = [row["epoch"] for row in cluster.wait_until_healthy()["slices"]]
+    os.kill(find_bird_pid(cluster, BORDER), signal.SIGKILL)
+    for index in range(4):
+        wait_for_uplink_problem(cluster, f"shard-{index}", "no BGP session")
+    time.sleep(1)  # A less healthy owner hands over after 300 ms.
+    assert [row["epoch"] for row in cluster.get_status()["slices"]] == epochs
+
+
 def test_slice_leaves_two_replicas_without_bgp_sessions(start_cluster):
     cluster = start_cluster(shards=4, hosts=1, tenants=1, fabric="bgp")
     row = cluster.wait_until_healthy()["slices"][0]
@@ -194,8 +202,7 @@ def test_slice_leaves_two_replicas_without_bgp_sessions(start_cluster):
     for shard in replicas:
         wait_for_uplink_problem(cluster, shard, "no BGP session")
     time.sleep(3)
-    check_promise(cluster.get_status()["slices"][0]["owner"] not in replicas,
-                  "the slice has had no route for 3 s")
+    assert cluster.get_status()["slices"][0]["owner"] not in replicas
 
 
 def drop_pings(cluster, shard, period):
