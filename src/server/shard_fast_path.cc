@@ -11,7 +11,7 @@ namespace {
 constexpr uint32_t kQueueByteCount = 4 << 20;
 constexpr size_t kMaxRecordsPerRead = 256;
 // The records of one read share a clock reading for this long.
-constexpr Duration kMaxClockReadingAge = 10ms;
+constexpr Duration kMaxClockReadingAge = 5ms;
 
 // A queue also grows while the process is stopped. With a reading from before that, a packet would
 // pass the checks of its age and of the lease after a pause of any length. So this advances `now`.
@@ -74,6 +74,11 @@ absl::Status ShardFastPath::RefreshNextHops() {
 absl::Status ShardFastPath::ConnectWorker(Worker& worker, shard::ShardWorker& core) {
   RETURN_IF_ERROR(uplink_filter_.AddTransport(worker.GetTransport()));
   const int index = worker.GetIndex();
+  // Peers take a worker for dead if it completes no poll for this long.
+  const Duration timeout = core.GetConfig().link.shard_heartbeat.GetTimeout();
+  worker.SetMaxPollInterval(timeout / 2);
+  core.SetPollBudget(
+      [&worker, timeout] { return os::ReadClock() > worker.GetLastPollTime() + timeout / 12; });
   io::RawIpSocket& uplink = uplinks_[index];
   worker.AddOutput({[&uplink] { uplink.FlushPackets(); },
                     [&uplink](CounterMap& total) { uplink.AddDropCounters(total); }});
@@ -83,15 +88,16 @@ absl::Status ShardFastPath::ConnectWorker(Worker& worker, shard::ShardWorker& co
                                       }));
   return worker.AddDatagramInput(
       {.descriptor = kernel_->GetQueue(index).GetDescriptor(),
-       .read_datagrams = [this, index, &core](Time& now) { return ReadQueue(now, index, core); },
+       .read_datagrams = [this, &worker, &core](Time& now) { return ReadQueue(now, worker, core); },
        .add_drop_counters = [](CounterMap&) {},
        .get_next_read_time = [&wakeups = kernel_->GetWakeupState(
                                   index)] { return Time(Duration(wakeups.GetNextReadTimeNs())); }});
 }
 
-InputState ShardFastPath::ReadQueue(Time& now, int worker_index, shard::ShardWorker& core) {
+InputState ShardFastPath::ReadQueue(Time& now, Worker& worker, shard::ShardWorker& core) {
   const auto handle_record = [&](const bpf::RecordHeader& header, Bytes body) {
     const Time arrival_time = GetArrivalTime(header, now);
+    worker.PollIfOverdue(now);
     core.ReceiveFromFastPath(now, [&](Time, shard::DataPath& path) {
       switch (header.type) {
         case bpf::RecordType::kDatagram:
@@ -105,6 +111,7 @@ InputState ShardFastPath::ReadQueue(Time& now, int worker_index, shard::ShardWor
       }
     });
   };
+  const int worker_index = worker.GetIndex();
   bpf::WakeupState& wakeups = kernel_->GetWakeupState(worker_index);
   wakeups.StartRead();
   const size_t count =

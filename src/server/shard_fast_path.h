@@ -46,7 +46,7 @@ class ShardFastPath {
       : uplink_filter_(config.uplink, config.node.listen.address) {}
 
   absl::Status LoadProgram(const config::ShardConfig& config);
-  InputState ReadQueue(Time& now, int worker_index, shard::ShardWorker& core);
+  InputState ReadQueue(Time& now, Worker& worker, shard::ShardWorker& core);
   bool ReadFirstPackets(Time& now, InputState input_state, int worker_index,
                         shard::ShardWorker& core);
   void SendUnroutedPacket(Time now, Time arrival_time, Bytes packet, shard::DataPath& path);

@@ -55,6 +55,7 @@ void Worker::RemoveDevice(io::TunDevice& device) {
 absl::Status Worker::AddDatagramInput(const DatagramInput& input) {
   datagram_inputs_.push_back(input);
   return loop_->AddInput(core_id_, input.descriptor, [input] {
+    if (input.get_next_read_time) return InputState::kDrained;  // Poll() reads it.
     Time now = os::ReadClock();
     return std::min(input.read_datagrams(now), InputState::kPrimaryDrained);
   });
@@ -102,27 +103,39 @@ absl::Status Worker::ConfigureThread(const config::ProcessSettings& settings) co
 }
 
 void Worker::Receive(Time now, std::span<const Datagram> datagrams) {
-  core_->Receive(now, datagrams);
+  if (max_poll_interval_ == Duration::max()) return core_->Receive(now, datagrams);
+  for (const Datagram& datagram : datagrams) {
+    core_->Receive(now, {&datagram, 1});
+    now = os::ReadClock();
+    PollIfOverdue(now);
+  }
 }
 
 Time Worker::Poll(Time now, InputState input_state) {
   const Time start_time = now;
   Time next_poll_time = kNever;
+  InputState queue_state = InputState::kDrained;
   for (const DatagramInput& input : datagram_inputs_) {
     if (!input.get_next_read_time) continue;
     if (input.read_datagrams(now) != InputState::kDrained) {
-      input_state = std::max(input_state, InputState::kPrimaryDrained);
+      queue_state = InputState::kPrimaryDrained;
       next_poll_time = now;
     } else if (const Time read_time = input.get_next_read_time(); read_time > now) {
       next_poll_time = std::min(next_poll_time, read_time);
     }
   }
-  if (read_last_input_ && read_last_input_(now, input_state)) next_poll_time = now;
+  if (read_last_input_ && read_last_input_(now, queue_state)) next_poll_time = now;
+  input_state = std::max(input_state, queue_state);
   if (now != start_time) {  // The sockets were last seen empty before the stall.
     input_state = InputState::kBacklogged;
     next_poll_time = start_time;
   }
-  next_poll_time = std::min(next_poll_time, core_->Poll(now, input_state));
+  return std::min(next_poll_time, PollCore(now, input_state));
+}
+
+Time Worker::PollCore(Time now, InputState input_state) {
+  last_poll_time_ = now;
+  const Time next_poll_time = core_->Poll(now, input_state);
   for (io::TunDevice* device : devices_) device->FlushPackets();
   for (const Output& output : outputs_) output.flush();
   return next_poll_time;

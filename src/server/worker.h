@@ -34,8 +34,9 @@ class Worker final : private NodeCore {
     std::function<Time()> get_next_read_time;
   };
 
-  // Reads one batch after all other input of an iteration, which has left `input_state`. It treats
-  // `now` as DatagramInput does, and returns whether more remains, which is no backlog.
+  // Reads one batch after all other input of an iteration, of whose DatagramInputs `input_state` is
+  // the state. It treats `now` as DatagramInput does, and returns whether more remains, which is no
+  // backlog.
   using LastReader = std::function<bool(Time& now, InputState input_state)>;
 
   // A destination of packets other than the worker's sockets and devices.
@@ -63,6 +64,14 @@ class Worker final : private NodeCore {
   void AddOutput(Output output) { outputs_.push_back(std::move(output)); }
   void AddDropCounters(CounterMap& total);
 
+  // Bounds the time for which input keeps the core from its heartbeats, however slow the CPU is.
+  void SetMaxPollInterval(Duration interval) { max_poll_interval_ = interval; }
+  // For a reader, between two inputs. Polls the core if that interval has passed.
+  void PollIfOverdue(Time now) {
+    if (now - last_poll_time_ >= max_poll_interval_) PollCore(now, InputState::kBacklogged);
+  }
+  Time GetLastPollTime() const { return last_poll_time_; }
+
   // `core` must stay valid until Stop().
   absl::Status Start(NodeCore& core, const config::ProcessSettings& settings);
   // Joins the thread. Idempotent.
@@ -75,12 +84,15 @@ class Worker final : private NodeCore {
   absl::Status ConfigureThread(const config::ProcessSettings& settings) const;
   void Receive(Time now, std::span<const Datagram> datagrams) override;
   Time Poll(Time now, InputState input_state) override;
+  Time PollCore(Time now, InputState input_state);
 
   int index_;
   std::unique_ptr<io::EventLoop> loop_;
   std::unique_ptr<io::UdpTransport> transport_;
   io::EventLoop::CoreId core_id_;
   NodeCore* core_ = nullptr;
+  Duration max_poll_interval_ = Duration::max();
+  Time last_poll_time_{};
   std::vector<io::TunDevice*> devices_;
   std::vector<DatagramInput> datagram_inputs_;
   LastReader read_last_input_;

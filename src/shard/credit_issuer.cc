@@ -9,7 +9,11 @@ using fastpath::AdmissionCredits;
 
 constexpr size_t kBatchSize = 32;
 // While other input remains. It keeps one tenant's flood of other packets from ending admission.
-constexpr size_t kMinBatchSize = 4;
+constexpr size_t kMinBatchSize = 8;
+// Queueing or revoking a packet costs a small part of its admission.
+constexpr size_t kMaxReadCount = 512;
+constexpr size_t kMaxRevocationsPerBatch = 512;
+constexpr size_t kMaxQueuedByteCount = 8 << 20;
 
 // The credits last for the first of these during a burst, and then for the second.
 constexpr Duration kBurstQueueTime = 300ms;
@@ -18,7 +22,6 @@ constexpr Duration kMaxBurstDuration = 1s;
 // Between these two waits, the credits that a tenant may hold without a refusal fall to none.
 constexpr Duration kMinRevocationWaitTime = 400ms;
 constexpr Duration kMaxWaitTime = 700ms;
-constexpr size_t kMaxRevocationsPerBatch = 1024;
 
 constexpr Duration kMinSampleDuration = 20ms;
 constexpr Duration kMaxSampleDuration = 400ms;
@@ -27,37 +30,37 @@ constexpr Duration kMaxRefusalGap = 1s;
 
 }  // namespace
 
-bool CreditIssuer::ReadBatch(Time now, InputState input_state, Reader read) {
-  const size_t max_count = input_state == InputState::kDrained ? kBatchSize : kMinBatchSize;
-  size_t count = RepayCredits(max_count / 2);
-  // A revocation costs little, so it does not count against the batch.
-  revoked_count_ = 0;
-  for (size_t requested_count = max_count - count; requested_count > 0;) {
-    const size_t previous_revoked_count = revoked_count_;
-    const size_t read_count = read(requested_count);
-    count += read_count - (revoked_count_ - previous_revoked_count);
-    if (read_count < requested_count) break;
-    if (revoked_count_ >= kMaxRevocationsPerBatch) return true;
-    requested_count = max_count - count;
-  }
-  count += RepayCredits(max_count - count);
-  if (count == max_count) {
-    UpdateLimit(now, count);
-    return true;
-  }
-  if (std::exchange(backlog_start_time_, kNever) != kNever) {
-    entry_.credits.SetLimit(AdmissionCredits::kMaxLimit);
-  }
-  return false;
+size_t CreditIssuer::GetReadLimit() const {
+  return queue_.GetByteCount() < kMaxQueuedByteCount ? kMaxReadCount : 0;
 }
 
-size_t CreditIssuer::RepayCredits(size_t max_count) {
+std::span<const CreditIssuer::Packet* const> CreditIssuer::TakeBatch(Time now,
+                                                                     InputState input_state) {
+  queue_.ReleasePackets();
+  batch_.clear();
+  const size_t max_count = input_state == InputState::kDrained ? kBatchSize : kMinBatchSize;
   size_t count = 0;
-  for (; count < max_count && !borrowers_.empty(); ++count) {
-    entry_.credits.ReturnCredit(borrowers_.front());
-    borrowers_.pop_front();
+  for (size_t revoked_count = 0;
+       count < max_count && revoked_count < kMaxRevocationsPerBatch && !queue_.IsEmpty();) {
+    const Packet& packet = queue_.TakePacket();
+    entry_.credits.ReturnCredit(packet.tenant);
+    if (packet.datagram.empty()) {
+      ++count;
+    } else if (IsRevoked(packet.tenant, now - packet.arrival_time)) {
+      CountRefusals(packet.tenant, 1);
+      queue_.RepeatTurn();
+      ++revoked_count;
+    } else {
+      batch_.push_back(&packet);
+      ++count;
+    }
   }
-  return count;
+  if (count == max_count) {
+    UpdateLimit(now, count);
+  } else if (queue_.IsEmpty() && std::exchange(backlog_start_time_, kNever) != kNever) {
+    entry_.credits.SetLimit(AdmissionCredits::kMaxLimit);
+  }
+  return batch_;
 }
 
 void CreditIssuer::UpdateLimit(Time now, size_t batch_size) {
@@ -83,17 +86,11 @@ void CreditIssuer::UpdateLimit(Time now, size_t batch_size) {
   sample_count_ += batch_size;
 }
 
-bool CreditIssuer::RedeemCredit(TenantId tenant, Duration wait_time) {
-  entry_.credits.ReturnCredit(tenant);
-  if (wait_time <= kMinRevocationWaitTime ||
-      entry_.credits.GetHeldCount(tenant) < AdmissionCredits::kMinTenantShare *
-                                                (kMaxWaitTime - wait_time) /
-                                                (kMaxWaitTime - kMinRevocationWaitTime)) {
-    return true;
-  }
-  ++revoked_count_;
-  CountRefusals(tenant, 1);
-  return false;
+bool CreditIssuer::IsRevoked(TenantId tenant, Duration wait_time) {
+  return wait_time > kMinRevocationWaitTime &&
+         entry_.credits.GetHeldCount(tenant) >= AdmissionCredits::kMinTenantShare *
+                                                    (kMaxWaitTime - wait_time) /
+                                                    (kMaxWaitTime - kMinRevocationWaitTime);
 }
 
 bool CreditIssuer::TryBorrowCredit(TenantId tenant) {
@@ -101,7 +98,7 @@ bool CreditIssuer::TryBorrowCredit(TenantId tenant) {
     CountRefusals(tenant, 1);
     return false;
   }
-  borrowers_.push_back(tenant);
+  queue_.PushPacket(tenant, kNever, {});
   return true;
 }
 

@@ -1,33 +1,38 @@
 #pragma once
 
-#include <deque>
+#include <span>
+#include <vector>
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/functional/function_ref.h"
 #include "base/node_core.h"
 #include "fastpath/admission_credits.h"
+#include "shard/first_packet_queue.h"
 
 namespace shardnat::shard {
 
-// The worker's end of its fastpath::AdmissionCredits. Each iteration reads first packets last, and
+// The worker's end of its fastpath::AdmissionCredits. Each iteration takes first packets last, and
 // only a few unless all other input is drained. The rate at which they leave their queue is
 // therefore what the other work leaves, and the worker issues the credits that it can redeem at
 // that rate within a fixed time. See journal/admission-credits.md.
 class CreditIssuer {
  public:
   using RefusalCounts = absl::flat_hash_map<TenantId, uint64_t>;
-  // Passes up to `max_count` queued first packets to RedeemCredit(), and returns their number.
-  using Reader = absl::FunctionRef<size_t(size_t max_count)>;
+  using Packet = FirstPacketQueue::Packet;
 
   // `entry` must outlive the object.
   explicit CreditIssuer(fastpath::AdmissionEntry& entry) : entry_(entry) {}
 
-  // Call it once in each iteration, after the other input. Returns whether first packets remain.
-  bool ReadBatch(Time now, InputState input_state, Reader read);
-  // For a packet from the queue. A long `wait_time` shows that the worker has slowed down since it
-  // issued the credit. It then revokes those of the tenants that hold the most, so that other
-  // tenants' packets keep time for a commit. Counts a refusal if it returns false.
-  bool RedeemCredit(TenantId tenant, Duration wait_time);
+  // How many packets this iteration may pass to QueuePacket().
+  size_t GetReadLimit() const;
+  // For a packet to which the fast path has given a credit.
+  void QueuePacket(TenantId tenant, Time arrival_time, Bytes datagram) {
+    queue_.PushPacket(tenant, arrival_time, datagram);
+  }
+  // Call it once in each iteration, after the other input. Returns the packets that the iteration
+  // must process, which are valid until the next call, and frees their credits.
+  std::span<const Packet* const> TakeBatch(Time now, InputState input_state);
+  const FirstPacketQueue& queue() const { return queue_; }
   // For a packet that only the worker could recognize as a first packet. It is processed at once,
   // but holds its credit until a batch has room for it. Counts a refusal if it returns false.
   bool TryBorrowCredit(TenantId tenant);
@@ -40,14 +45,15 @@ class CreditIssuer {
   Duration GetOverloadDuration(Time now) const;
 
  private:
-  // Returns how many it has repaid.
-  size_t RepayCredits(size_t max_count);
+  // A long `wait_time` shows that the worker has slowed down since it issued the packet's credit.
+  // It then refuses the tenants that hold the most, so that it commits no flow too late.
+  bool IsRevoked(TenantId tenant, Duration wait_time);
   void UpdateLimit(Time now, size_t batch_size);
   void CountRefusals(TenantId tenant, uint64_t count);
 
   fastpath::AdmissionEntry& entry_;
-  std::deque<TenantId> borrowers_;  // One element for each borrowed credit.
-  size_t revoked_count_ = 0;        // In the current batch.
+  FirstPacketQueue queue_;  // A borrowed credit has an empty datagram, and no arrival time.
+  std::vector<const Packet*> batch_;
 
   Time backlog_start_time_ = kNever;  // Every batch since then has been full.
   // The batches of the backlog since `sample_start_time_` have had `sample_count_` packets.

@@ -102,23 +102,25 @@ void DataPath::HandleDatagram(Time now, Time arrival_time, Bytes datagram) {
   }
 }
 
-bool DataPath::ReadFirstPackets(Time now, InputState input_state, CreditIssuer::Reader read) {
-  return credits_.ReadBatch(now, input_state, [&](size_t max_count) {
-    const size_t count = read(max_count);
-    has_unread_first_packets_ = count == max_count;
-    return count;
-  });
+bool DataPath::ReadFirstPackets(Time now, InputState input_state, FirstPacketReader read) {
+  now_ = now;
+  const size_t max_count = credits_.GetReadLimit();
+  has_unread_first_packets_ = max_count == 0 || read(max_count) == max_count;
+  for (const CreditIssuer::Packet* packet : credits_.TakeBatch(now_, input_state)) {
+    if (auto input = input_.DecodeDatagram(now_, packet->arrival_time, packet->datagram)) {
+      input->header.has_credit = true;
+      handler_.HandleInput(*input);
+    }
+  }
+  return has_unread_first_packets_ || !credits_.queue().IsEmpty();
 }
 
 void DataPath::HandleFirstPacket(Time now, Time arrival_time, Bytes datagram) {
+  now_ = now;
   last_first_packet_arrival_time_ = arrival_time;
   const auto header = tunnel::ReadHeader<tunnel::AttachedHeader>(datagram);
   SHARDNAT_CHECK(header.has_value());
-  if (!credits_.RedeemCredit(header->attachment.tenant, now - arrival_time)) return;
-  if (auto input = input_.DecodeDatagram(now, arrival_time, datagram)) {
-    input->header.has_credit = true;
-    handler_.HandleInput(*input);
-  }
+  credits_.QueuePacket(header->attachment.tenant, arrival_time, datagram);
 }
 
 void DataPath::HandlePlainPacket(Time arrival_time, Bytes packet) {
@@ -148,7 +150,6 @@ Time DataPath::Poll(Time now, InputState input_state, Time oldest_held_arrival) 
   credits_.Poll(now);
   fastpath::RaiseMapVersion(tables_, placement::GetVersion(maps_.map()));
   hosts_.Poll(now);
-  batch_.Flush(sender_);
   // For this long the fast path answers probes without its worker. First packets wait as long for a
   // worker that has stopped.
   const Duration heartbeat_timeout = config_.link.shard_heartbeat.GetTimeout();
@@ -156,10 +157,11 @@ Time DataPath::Poll(Time now, InputState input_state, Time oldest_held_arrival) 
   fastpath::ReportReadProgress(tables_, worker_index_, read_time);
   // The driver flushes the uplink after this call, so only the previous iteration has finished.
   fastpath::ReportWorkerProgress(tables_, worker_index_, finished_time_, now + heartbeat_timeout);
+  FlushDatagrams();
   // Until a router has noticed a restart, it would take this progress for the previous process's.
   start_time_ = std::min(start_time_, now);
   if (now < start_time_ + config_.link.max_packet_age) return now + heartbeat_timeout / 4;
-  finished_time_ = std::min({oldest_held_arrival, read_time,
+  finished_time_ = std::min({oldest_held_arrival, read_time, credits_.queue().GetEarliestArrival(),
                              has_unread_first_packets_ ? last_first_packet_arrival_time_ : now});
   return now + heartbeat_timeout / 4;
 }

@@ -51,9 +51,14 @@ class DataPath {
   void HandleFirstPacket(Time now, Time arrival_time, Bytes datagram);
   void HandlePlainPacket(Time arrival_time, Bytes packet);
 
-  // See CreditIssuer::ReadBatch().
-  bool ReadFirstPackets(Time now, InputState input_state, CreditIssuer::Reader read);
+  // Passes up to `max_count` packets of the fast path to HandleFirstPacket(), and returns their
+  // number.
+  using FirstPacketReader = absl::FunctionRef<size_t(size_t max_count)>;
+  // The last input call of each iteration. Processes one batch, and returns whether more remain.
+  bool ReadFirstPackets(Time now, InputState input_state, FirstPacketReader read);
 
+  size_t GetUnsentDatagramCount() const { return batch_.GetTrainCount(); }
+  void FlushDatagrams() { batch_.Flush(sender_); }
   // Ends an iteration, and returns the time of the next. The worker holds no packet that arrived
   // before `oldest_held_arrival`.
   Time Poll(Time now, InputState input_state, Time oldest_held_arrival);
@@ -96,7 +101,7 @@ class DataPath {
   PacketInput input_;
   CreditIssuer credits_;
   absl::Status uplink_status_;
-  Time now_{};  // Of the last Poll() or cluster state.
+  Time now_{};  // Of the last Poll(), cluster state or first packet.
   Time next_vm_sweep_time_ = Time::min();
   Time start_time_ = kNever;
   Time last_arrival_time_ = Time::min();

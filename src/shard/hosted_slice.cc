@@ -14,7 +14,7 @@ using replication::Disposition;
 using Kind = SliceInput::Kind;
 using replication::Route;
 
-// By how many entries one Poll() shortens the hold queue at most.
+// By how many entries one RunTimers() shortens the hold queue at most.
 constexpr size_t kReleaseBatchSize = slice::WaitQueues::kReleaseBudget;
 
 // A reassembled packet that needs an owner returns to the hold queue as fragments.
@@ -264,12 +264,9 @@ Time HostedSlice::ReleaseHeldInput() {
   return kNever;
 }
 
-Time HostedSlice::Poll(InputState input_state) {
+Time HostedSlice::RunTimers(InputState input_state) {
   const Time now = context_.now;
-  const auto get_duties = [&] {
-    return std::pair(replica_.GetRole(), replica_.GetDisposition(now));
-  };
-  const auto [role, disposition] = get_duties();
+  const auto [role, disposition] = timer_duties_ = GetDuties();
   const bool is_owner_silent = role == replication::Role::kBuddy && FindOwnerLink() == nullptr;
   owner_silent_since_ = is_owner_silent ? std::min(owner_silent_since_, now) : kNever;
   const Time lease_end_time = replica_.GetTranslationEndTime();
@@ -279,11 +276,13 @@ Time HostedSlice::Poll(InputState input_state) {
     slice_.ReportSynchronized(now, lease_end_time - context_.config.replication.lease);
   }
 
-  // The replica comes last, so that it sends the records of this iteration.
-  const Time deadline = std::min(
-      {ReleaseHeldInput(), slice_.Poll(now, input_state), replica_.Poll(now), PollFastSlice()});
+  return std::min({ReleaseHeldInput(), slice_.Poll(now, input_state)});
+}
+
+Time HostedSlice::PollReplica() {
+  const Time deadline = std::min({replica_.Poll(context_.now), PollFastSlice()});
   AnnounceRoute();
-  return get_duties() == std::pair(role, disposition) ? deadline : now;
+  return GetDuties() == timer_duties_ ? deadline : context_.now;
 }
 
 void HostedSlice::AnnounceRoute() {

@@ -38,8 +38,10 @@ class HostedSlice final : private slice::SliceOutput {
   // Must be called when the worker's cluster state or map has changed.
   void HandleClusterChange();
 
-  // Returns the time of the next call.
-  Time Poll(InputState input_state);
+  // These two return the time of their next call. Each iteration ends with PollReplica(), which
+  // sends its log records and acks. A late worker may omit RunTimers().
+  Time RunTimers(InputState input_state);
+  Time PollReplica();
 
   // Of the oldest packet that waits in the slice or for a change of role, or kNever.
   Time GetOldestHeldArrival() const;
@@ -70,6 +72,9 @@ class HostedSlice final : private slice::SliceOutput {
   void RequestMap(MapVersion version) override;
   void ReleaseBuckets(MapVersion version, std::span<const placement::Bucket> buckets) override;
 
+  using Duties = std::pair<replication::Role, replication::Disposition>;
+
+  Duties GetDuties() const { return {replica_.GetRole(), replica_.GetDisposition(context_.now)}; }
   void PassClusterStateToSlice();
   void AnnounceRoute();
   const wire::Link* FindOwnerLink() { return relay_.FindLink(replica_.GetRecord().owner); }
@@ -88,9 +93,10 @@ class HostedSlice final : private slice::SliceOutput {
   slice::Slice slice_;
   replication::Replica replica_;
   std::optional<replication::Route> announced_route_;
+  Duties timer_duties_{};               // At the last RunTimers().
   Time owner_silent_since_ = kNever;    // Only as the buddy.
   std::vector<uint8_t> packet_buffer_;  // The slice translates in place.
-  size_t newly_held_count_ = 0;         // Since the last Poll().
+  size_t newly_held_count_ = 0;         // Since the last RunTimers().
 };
 
 }  // namespace shardnat::shard

@@ -282,6 +282,25 @@ void ShardWorker::Reload(const ShardConfig& config) {
   }
 }
 
+Time ShardWorker::RunSliceTimers(InputState input_state) {
+  // Sending takes most of the time, so it must not all follow the last check of the budget.
+  constexpr size_t kMaxUnsentDatagramCount = 16;
+  Time deadline = kNever;
+  auto entry = slices_.lower_bound(std::exchange(first_timer_slice_, {}));
+  for (size_t count = 0; count < slices_.size(); ++count, ++entry) {
+    if (entry == slices_.end()) entry = slices_.begin();
+    if (count > 0 && is_poll_over_budget_()) {
+      first_timer_slice_ = entry->first;
+      return context_.now;
+    }
+    deadline = std::min(deadline, entry->second->RunTimers(input_state));
+    if (context_.data_path.GetUnsentDatagramCount() > kMaxUnsentDatagramCount) {
+      context_.data_path.FlushDatagrams();
+    }
+  }
+  return deadline;
+}
+
 Time ShardWorker::Poll(Time now, InputState input_state) {
   context_.now = now;
   context_.links.RunTimers(now, input_state);
@@ -293,10 +312,11 @@ Time ShardWorker::Poll(Time now, InputState input_state) {
   Time deadline = context_.data_path.detaches().Poll(now, [&](VmId vm) {
     for (const auto& [id, slice] : slices_) slice->slice().HandleDetach(vm);
   });
+  deadline = std::min(deadline, RunSliceTimers(input_state));
   Time oldest_held_arrival = kNever;
   for (auto entry = slices_.begin(); entry != slices_.end();) {
     HostedSlice& slice = *entry->second;
-    deadline = std::min(deadline, slice.Poll(input_state));
+    deadline = std::min(deadline, slice.PollReplica());
     if (slice.IsRemoved()) slice.TakeHeldInput(std::bind_front(&ShardWorker::RedirectInput, this));
     oldest_held_arrival = std::min(oldest_held_arrival, slice.GetOldestHeldArrival());
     entry = slice.CanBeDestroyed() ? RemoveSlice(entry) : std::next(entry);

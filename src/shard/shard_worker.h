@@ -26,8 +26,9 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler, private Da
   void Receive(Time now, std::span<const Datagram> datagrams) override;
   // `read` passes what the kernel has left to this worker to `path`.
   void ReceiveFromFastPath(Time now, absl::FunctionRef<void(Time now, DataPath& path)> read);
-  // The last input call of each iteration. See CreditIssuer::ReadBatch().
-  bool ReadFirstPackets(Time now, InputState input_state, CreditIssuer::Reader read) {
+  // See DataPath::ReadFirstPackets().
+  bool ReadFirstPackets(Time now, InputState input_state, DataPath::FirstPacketReader read) {
+    context_.now = now;
     return context_.data_path.ReadFirstPackets(now, input_state, read);
   }
   void HandleClusterState(Time now, store::ClusterStatePointer state);
@@ -40,6 +41,11 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler, private Da
     context_.uplink_report = monitor.GetReport();
   }
 
+  // Once `is_poll_over_budget` returns true, Poll() runs the timers of no further slice, and asks
+  // for another iteration. The slices take turns.
+  void SetPollBudget(std::function<bool()> is_poll_over_budget) {
+    is_poll_over_budget_ = std::move(is_poll_over_budget);
+  }
   Time Poll(Time now, InputState input_state) override;
 
   ShardStatus GetStatus(Time now) const;
@@ -61,6 +67,8 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler, private Da
   void HandleInput(const SliceInput& input) override;
   void HandleVmChange(VmId vm) override;
 
+  // Returns the time of the next call.
+  Time RunSliceTimers(InputState input_state);
   void PassStoreResultToReplica(store::RequestId id, const store::TransactionResult& result);
   void HandleActivityMessage(wire::Link& link, Bytes message);
   void HandleReplicationMessage(wire::Link& link, Bytes message);
@@ -92,6 +100,8 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler, private Da
   // Each is the record that the store held before its current one, which does not descend from it.
   absl::btree_map<SliceId, store::SliceRecord> forked_slice_records_;
   ShardStatus removed_slice_counters_;
+  std::function<bool()> is_poll_over_budget_ = [] { return false; };
+  SliceId first_timer_slice_{};  // Where the next RunSliceTimers() starts.
 };
 
 }  // namespace shardnat::shard

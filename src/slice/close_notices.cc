@@ -83,14 +83,17 @@ void CloseNotices::ApplyNotice(Time now, VmId vm, const CloseNotice& notice,
   unacked_notices_.push_back(notice);
 }
 
-void CloseNotices::HandleCommit(replication::LogIndex commit_index) {
-  for (; !ack_batches_.empty() && ack_batches_.front().barrier <= commit_index;
+bool CloseNotices::SendAcks(replication::LogIndex commit_index) {
+  constexpr int kMaxMessageCount = 32;
+  for (int count = 0; !ack_batches_.empty() && ack_batches_.front().barrier <= commit_index;
        ack_batches_.pop_front()) {
+    if (count++ == kMaxMessageCount) return true;
     const auto end = unacked_notices_.begin() + ack_batches_.front().notice_count;
     ack_buffer_.assign(unacked_notices_.begin(), end);
     unacked_notices_.erase(unacked_notices_.begin(), end);
     context_.output.SendCloseAcks(ack_batches_.front().vm, wire::EncodeRecords(ack_buffer_));
   }
+  return false;
 }
 
 }  // namespace shardnat::slice

@@ -12,7 +12,7 @@
 
 namespace shardnat::slice {
 
-// Bounds the work of one commit. Hosts repeat the excess.
+// Bounds their memory. Hosts repeat the excess.
 inline constexpr size_t kMaxUnackedCloseNoticeCount = 4096;
 
 // A notice whose session is not on the first slice continues as a packet of its flow, so that the
@@ -32,7 +32,8 @@ class CloseNotices {
   bool HandleMessage(Time now, Bytes message, LookupStarter start_lookup);
   // `session` is the flow's. It is null if a lookup has concluded that no slice has one.
   void ApplyNotice(Time now, VmId vm, const tunnel::CloseNotice& notice, nat::Session* session);
-  void HandleCommit(replication::LogIndex commit_index);
+  // Sends a bounded number of the acks whose barriers are committed. Returns whether more remain.
+  bool SendAcks(replication::LogIndex commit_index);
 
  private:
   // The first `notice_count` of the remaining `unacked_notices_`.

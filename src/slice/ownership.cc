@@ -116,6 +116,7 @@ Time Ownership::Poll(Time now, InputState input_state) {
   }
   deadline = std::min(deadline, expiry.SendQueries(now, emitter_));
   renewal_waits_.EndConfirmedWaits(now);
+  if (close_notices_.SendAcks(log_.GetCommitIndex())) deadline = now;
   deadline = std::min(deadline, queues_.ReleaseDeferredPackets(now));
   deadline = std::min(deadline, admission_.Poll(now, input_state));
   if (HasCurrentMap()) {
@@ -179,7 +180,6 @@ void Ownership::HandleCommit(Time now, replication::LogIndex commit_index) {
       [this](Time release_time, TransitPacket& packet) { ProcessPacket(release_time, packet); });
   admission_.HandleCommit(now, commit_index);
   overflow_.HandleCommit(commit_index);
-  close_notices_.HandleCommit(commit_index);
   while (!announcements_.empty() && announcements_.front().first <= commit_index) {
     context_.output.SendAnnouncementAck(announcements_.front().second);
     announcements_.pop_front();

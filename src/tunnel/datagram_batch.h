@@ -19,6 +19,7 @@ class DatagramBatch {
     append(buffer_);
     RecordDatagram(destination, socket, flow_port_index, buffer_.size() - offset);
   }
+  size_t GetTrainCount() const { return trains_.size(); }
   void Flush(DatagramSender& sender);
 
  private:
