@@ -60,9 +60,9 @@ Verdict CheckRun(const Workload& workload, const RunRecord& record, Tier tier, M
   verdict.timeline.resize(
       std::chrono::ceil<std::chrono::seconds>(workload.phases.GetEnd()).count());
   CopyCounts(record, verdict);
-  for (const auto check :
-       {CheckPacketDefects, CheckFlowSurvival, CheckStalls, CheckBindings, CheckPlacement,
-        CheckRefusals, CheckSessionCaps, CheckAdmission, MeasureLoad, CheckValidity}) {
+  for (const auto check : {CheckPacketDefects, CheckFlowSurvival, CheckStalls, CheckBindings,
+                           CheckLeftoverSessions, CheckPlacement, CheckRefusals, CheckSessionCaps,
+                           CheckAdmission, MeasureLoad, CheckValidity}) {
     check(run, verdict);
   }
   return verdict;

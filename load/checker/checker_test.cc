@@ -119,6 +119,22 @@ TEST_F(CheckerTest, MappingOfAHalfOpenFlowMustSurviveACrash) {
   EXPECT_EQ(GetMetric(kLostMappingCount), 0);
 }
 
+TEST_F(CheckerTest, SessionIsLeftOverOnceItsClosedFlowHasLingered) {
+  const Micros end = workload_.phases.GetEnd();
+  const Micros last_close_time = end - workload_.timeouts.tcp_closed_linger - 2500ms;
+  AddFlow(10s, kNoTime);
+  FlowRecord& flow = AddFlow(10s, last_close_time + 1ms);
+  flow.is_closed = true;
+  record_.shard_samples = {{.time = -100ms, .session_count = 5},
+                           {.time = end - 100ms, .session_count = 6},
+                           {.time = end - 100ms, .shard = 1, .session_count = 1}};
+  EXPECT_EQ(GetMetric(kLeftoverSessionCount), 0);
+  flow.end = last_close_time;
+  EXPECT_EQ(GetMetric(kLeftoverSessionCount), 1);
+  flow.has_lost_closing_packet = true;
+  EXPECT_EQ(GetMetric(kLeftoverSessionCount), 0);
+}
+
 TEST_F(CheckerTest, DoubleBindingNeedsAnOverlapBeyondTheClockError) {
   const FlowRecord& first = AddFlow(10s, 20s);
   AddFlow(19990ms, 30s).public_port = first.public_port;

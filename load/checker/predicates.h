@@ -21,6 +21,9 @@ void CheckStalls(const ObservedRun& run, Verdict& verdict);
 // P2: double bindings and early reuse of a public endpoint. Defined in bindings.cc.
 void CheckBindings(const ObservedRun& run, Verdict& verdict);
 
+// Sessions that remain after their flows have ended. Defined in leftover_sessions.cc.
+void CheckLeftoverSessions(const ObservedRun& run, Verdict& verdict);
+
 // P3: drains, added shards and route changes. Defined in placement.cc.
 void CheckPlacement(const ObservedRun& run, Verdict& verdict);
 

@@ -52,6 +52,14 @@ int CountUnprotectedSlices(const json& report) {
   });
 }
 
+uint64_t CountOwnedSessions(const json& report) {
+  uint64_t count = 0;
+  for (const json& slice : report.at("slices")) {
+    if (slice.value("role", "") == "owner") count += slice.value("session_count", uint64_t{0});
+  }
+  return count;
+}
+
 }  // namespace
 
 absl::StatusOr<std::vector<RouteRecord>> ReadRoutes(const RunContext& context,
@@ -143,7 +151,8 @@ RunRecord SampleShard(const RunContext& context, int shard) {
     for (const char* name : kOwnerChangeCounters) changes[name] = report->at("counters").at(name);
     owner_changes.AddSample(changes, has_restarted);
     record.shard_samples.push_back({context.clock.ReadTime(), shard,
-                                    CountUnprotectedSlices(*report), refusals.GetTotalIncrease()});
+                                    CountUnprotectedSlices(*report), refusals.GetTotalIncrease(),
+                                    CountOwnedSessions(*report)});
   } while (WaitForNextSample(context.clock));
   record.AddGatewayCounters("shard.refused", refusals.GetIncreases());
   record.AddGatewayCounters("shard", owner_changes.GetIncreases());

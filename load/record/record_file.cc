@@ -33,7 +33,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunRecord, events, defect_counts, topology, g
 
 namespace {
 
-constexpr std::string_view kFormatLine = "shardnat load record, version 5\n";
+constexpr std::string_view kFormatLine = "shardnat load record, version 6\n";
 
 struct PartRecord {
   RunIdentity run;

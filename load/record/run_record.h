@@ -135,6 +135,7 @@ struct ShardSample {
   int unprotected_slice_count = 0;
   // The sum of all refusal counters over the shard's incarnations, since the start of the run.
   uint64_t refusal_count = 0;
+  uint64_t session_count = 0;  // Of the slices that the shard owns.
 };
 
 // In RunRecord::gateway_counters.

@@ -25,6 +25,7 @@ std::string_view GetName(Metric metric) {
       "redundancy_recovery_s",
       "double_binding_count",
       "early_port_reuse_count",
+      "leftover_session_count",
       "new_flow_on_draining_shard_count",
       "drain_timeout_count",
       "added_shard_share_ratio",

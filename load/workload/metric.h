@@ -25,6 +25,7 @@ enum class Metric : uint8_t {
   kRedundancyRecoveryS,
   kDoubleBindingCount,
   kEarlyPortReuseCount,
+  kLeftoverSessionCount,
   kNewFlowOnDrainingShardCount,
   kDrainTimeoutCount,
   kAddedShardShareRatio,
