@@ -11,6 +11,7 @@ foreach(source IN LISTS fuzzer_sources)
     add_library(${name} OBJECT ${source})
   endif()
   target_link_libraries(${name} PRIVATE shardnat::fastpath_testing shardnat::nat_testing
-                                        shardnat::packet_testing shardnat::wire_testing
+                                        shardnat::packet_testing shardnat::slice_testing
+                                        shardnat::wire_testing
                                         shardnat::api shardnat::fabric shardnat::shard)
 endforeach()

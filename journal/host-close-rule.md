@@ -24,7 +24,7 @@ The property test corrected two guesses. A segment with distant numbers first re
 every close; it now changes nothing. And a model stack that ignored a RST at the server's FIN had 2 false closes in 600,000 connections, each from a stale RST at exactly that number.
 Linux accepts that RST and servers send it often, so the rule and the model follow Linux.
 
-A firewall in the VM that drops an exact RST, or sends one that is then lost, still ends an idle connection. Its segments equal those of a closed socket.
+A firewall in the VM that drops an exact RST, or sends one that is then lost, leaves the segments of a closed socket. [Probes](socket-probes.md) now decide that, and most of what stays below.
 
 ## Against kernel sockets
 

@@ -107,6 +107,11 @@ Traffic::TcpEndpoint& Traffic::GetTcpEndpoint(const Flow& flow, Side side) {
   return connections_[flow.index].endpoints.at(ToNumber(side));
 }
 
+uint32_t Traffic::GetAck(TcpEndpoint& endpoint) const {
+  std::erase_if(endpoint.gaps, [&](const Gap& gap) { return gap.end_time <= world_.now(); });
+  return endpoint.gaps.empty() ? endpoint.expected_sequence.value() : endpoint.gaps.front().begin;
+}
+
 void Traffic::SendSegment(const Flow& flow, Side side, uint8_t tcp_flags, size_t payload_size) {
   if (side == Side::kServer && connections_[flow.index].is_server_silent) return;
   TcpEndpoint& endpoint = GetTcpEndpoint(flow, side);
@@ -115,8 +120,7 @@ void Traffic::SendSegment(const Flow& flow, Side side, uint8_t tcp_flags, size_t
   if (tcp_flags == tcp::kFin) --spec.sequence;
   if (endpoint.expected_sequence) {
     spec.tcp_flags |= tcp::kAck;
-    std::erase_if(endpoint.gaps, [&](const Gap& gap) { return gap.end_time <= world_.now(); });
-    spec.ack = endpoint.gaps.empty() ? *endpoint.expected_sequence : endpoint.gaps.front().begin;
+    spec.ack = GetAck(endpoint);
   }
   endpoint.next_sequence += payload_size;
   TransmitPacket(flow, side, std::move(spec), payload_size);

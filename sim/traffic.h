@@ -129,6 +129,7 @@ class Traffic {
   };
 
   TcpEndpoint& GetTcpEndpoint(const Flow& flow, Side side);
+  uint32_t GetAck(TcpEndpoint& endpoint) const;  // `endpoint` has received a SYN.
   void SendSegment(const Flow& flow, Side side, uint8_t tcp_flags, size_t payload_size = 0);
   void TransmitPacket(const Flow& flow, Side side, packet::PacketSpec spec, size_t payload_size);
 
@@ -139,6 +140,8 @@ class Traffic {
   void ObserveGatewayError(VmId vm, const packet::PacketView& error);
 
   static bool IsGatewayMessage(const packet::PacketView& packet);
+  // Returns false unless `segment` is a host's probe of a socket.
+  bool AnswerProbe(VmId vm, const packet::PacketView& segment);
   void UpdateSocket(const SentPacket& sent, const packet::PacketView& segment);
 
   World& world_;

@@ -49,6 +49,7 @@ void Traffic::ReceivePacket(std::optional<VmId> vm, Bytes bytes) {
   if (!id && IsGatewayMessage(received)) {
     return world_.ReportViolation("P0: an endpoint received the probe " + FormatPacket(received));
   }
+  if (!id && vm && AnswerProbe(*vm, received)) return;
   if (!id) {
     raw_packets_.push_back({vm, {bytes.begin(), bytes.end()}});
     if (vm) ObserveGatewayError(*vm, received);

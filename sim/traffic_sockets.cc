@@ -41,6 +41,33 @@ bool Traffic::IsTupleReused(const Flow& flow) const {
   return flow_indexes_.at({flow.vm, key}) != flow.index;
 }
 
+bool Traffic::AnswerProbe(VmId vm, const packet::PacketView& segment) {
+  if (segment.kind != packet::PacketKind::kTcp) return false;
+  const Bytes header = segment.GetTransportBytes();
+  const Endpoint inside = segment.flow_destination;
+  const Endpoint remote = segment.flow_source;
+  packet::ResponseBuffer buffer;
+  if (!std::ranges::equal(segment.bytes,
+                          packet::BuildTcpSegment(remote, inside, tcp::kAck,
+                                                  segment.GetTcpSequence(), segment.GetTcpAck(),
+                                                  Load16(&header[tcp::kWindowOffset]), buffer))) {
+    return false;
+  }
+  ++world_.counters()["socket_probes"];
+  const auto entry = flow_indexes_.find({vm, {{}, packet::Protocol::kTcp, inside, remote}});
+  if (entry == flow_indexes_.end()) return true;  // A test builds that flow's packets.
+  TcpEndpoint& endpoint = GetTcpEndpoint(flows_[entry->second], Side::kVm);
+  Bytes answer;
+  if (endpoint.socket_end_time <= world_.now()) {
+    answer = packet::BuildTcpReset(segment, buffer);
+  } else if (endpoint.expected_sequence) {
+    answer = packet::BuildTcpSegment(inside, remote, tcp::kAck, endpoint.next_sequence,
+                                     GetAck(endpoint), packet::PacketSpec().window, buffer);
+  }
+  if (!answer.empty()) gateway_.SendFromVm(vm, {answer.begin(), answer.end()});
+  return true;
+}
+
 void Traffic::UpdateSocket(const SentPacket& sent, const packet::PacketView& segment) {
   const Flow& flow = *sent.flow;
   const Time now = world_.now();

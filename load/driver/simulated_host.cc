@@ -60,6 +60,7 @@ absl::Status SimulatedHost::StartAgent() {
                             .saved_map = saved_map_,
                             .report_map = [this](const auto& map) { saved_map_ = map; },
                             .announces_attachments = false,
+                            .sends_socket_probes = false,
                             .flow_memory = flow_memory_},
       Random::CreateFromEntropy(), sender, context_.events, vm_sink);
   for (const tunnel::AttachmentToken& token : attachments_)

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "host/flow_importer.h"
@@ -598,7 +597,6 @@ TEST_F(CloseRuleTest, ResetAtNumbersThatNoServerHasConfirmedClosesNothing) {
   EXPECT_EQ(GetPhase(), kOpen);
 }
 
-// A known issue: both numbers are within kLargeGap, so they count as those of the live socket.
 TEST_F(CloseRuleTest, AbortOfAStaleSocketWithNearbyNumbersClosesNothing) {
   Connect();
   SendToVm(tcp::kAck, 500, 100);
@@ -606,7 +604,7 @@ TEST_F(CloseRuleTest, AbortOfAStaleSocketWithNearbyNumbersClosesNothing) {
   const uint32_t stale_ack = 500U - 600'000U;
   SendFromVm(tcp::kAck, stale_sequence, stale_ack);
   SendFromVm(tcp::kRst | tcp::kAck, stale_sequence, stale_ack);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(GetPhase(), kOpen), "GetPhase()");
+  EXPECT_EQ(GetPhase(), kOpen);
 }
 
 TEST_F(CloseRuleTest, BareResetThatTheServerIgnoresClosesNothing) {
@@ -633,16 +631,6 @@ TEST_F(CloseRuleTest, BareResetAtTheVmsAcknowledgedFinClosesOnlyIfALiveServerWou
     SendFromVm(tcp::kAck, 101, 504);  // The RST came from a NAT in the VM.
     EXPECT_TRUE(IsLive());
   }
-}
-
-// A known issue: the segments equal those of a closed socket, whose RST the server has accepted.
-TEST_F(CloseRuleTest, LostResetOfAFirewallInTheVmClosesNothing) {
-  SendFromVm(kFinAck, 100, 500);
-  SendToVm(tcp::kAck, 505, 101);
-  SendToVm(kFinAck, 500, 100, "late");
-  ASSERT_TRUE(IsLive());
-  SendFromVm(tcp::kRst, 100, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(IsLive()), "IsLive");
 }
 
 TEST_F(CloseRuleTest, AbortAfterUnseenDataClosesAndTheRejectionOfASynDoesNot) {

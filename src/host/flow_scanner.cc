@@ -12,14 +12,25 @@ constexpr Duration kStepInterval = 1ms;
 constexpr uint32_t kMaxSkippedCount = 65'536;
 constexpr uint32_t kMaxCheckedCount = 1024;
 constexpr size_t kMaxNoticeCount = 128;
+constexpr size_t kMaxProbedCount = 64;
 
 constexpr Duration kFirstRetryDelay = 500ms;
-constexpr int kMaxRetryDoublingCount = 3;
+constexpr int kMaxRetryDoublingCount = 2;
 // A VM that has ignored a RST shows it with a delayed ACK at the latest (RFC 9293 section 3.8.6.3).
 constexpr Duration kMaxAckDelay = 500ms;
 constexpr Duration kMaxSuspension = 10s;
-// The fault that loses a notice can also keep its session beyond the idle timeout.
-constexpr Duration kUnackedEntryExtension = 60s;
+// An entry that may need a notice must outlast its session, which a fault can keep beyond the idle
+// timeout.
+constexpr Duration kEntryExtension = 60s;
+
+// These probes precede a notice that rests on a RST or on a missing ACK. They are sent after 1/4
+// and 3/4 of the closed timeout, and within the 10 s for which conntrack keeps a reset connection.
+constexpr uint8_t kConfirmingProbeCount = 2;
+constexpr Duration kMaxProbeDelay = 2500ms;
+constexpr uint8_t kMaxProbeCount = 24;
+// No packet marks an entry that has come to need a probe, so each is checked at this multiple of
+// the probe delay.
+constexpr int kRecheckFactor = 16;
 
 Time ToTime(tunnel::CoarseTime time) { return Time(time * kTick); }
 
@@ -80,8 +91,9 @@ Time FlowScanner::Poll(Time now) {
   FlowTable& table = flows_.table();
   const tunnel::CoarseTime tick = ToCoarseTime(now);
   const FlowIndex last_index = std::min(table.header().used_count, next_index_ + kMaxSkippedCount);
-  for (uint32_t checked_count = 0; next_index_ <= last_index && checked_count < kMaxCheckedCount &&
-                                   notice_count_ < kMaxNoticeCount;
+  for (uint32_t checked_count = 0;
+       next_index_ <= last_index && checked_count < kMaxCheckedCount &&
+       notice_count_ < kMaxNoticeCount && probed_entries_.size() < kMaxProbedCount;
        ++next_index_) {
     if (!is_full_pass_ && table.GetCheckTime(next_index_) > tick) continue;
     ++checked_count;
@@ -94,6 +106,7 @@ Time FlowScanner::Poll(Time now) {
     }
   }
   FlushNotices(now);
+  FlushProbes(now);
   if (next_index_ <= table.header().used_count) return next_step_time_ = now + kStepInterval;
   next_index_ = 1;
   std::erase_if(flows_.attachments(), [&](const auto& entry) {
@@ -113,29 +126,75 @@ std::optional<Time> FlowScanner::CheckEntry(Time now, FlowIndex index) {
   if (!attachment.timeouts) return kNever;
 
   // A flow that awaits packets may seem idle only because the host was cut off.
-  const FlowPhase phase = entry.GetPhase();
   const Time packet_time = ToTime(entry.last_packet_time + 1);
   const Time idle_start =
       packet_time + std::min<Duration>(outages_.GetDelay(packet_time),
                                        attachment.timeouts->outage_extension_ms * 1ms);
   const Time expiry_time = idle_start + GetIdleTimeout(*attachment.timeouts, entry.id.protocol) +
-                           (entry.notice_count == 0 ? 0s : kUnackedEntryExtension);
+                           (entry.id.IsTcp() || entry.notice_count != 0 ? kEntryExtension : 0s);
   if (now >= expiry_time) return std::nullopt;
 
+  const Time check_time = entry.id.IsTcp()
+                              ? std::min(expiry_time, CheckProbe(now, index, *attachment.timeouts))
+                              : expiry_time;
+  const FlowPhase phase = entry.GetPhase();
   const Duration timeout = GetNoticeTimeout(*attachment.timeouts, phase);
-  if (timeout == 0s) return expiry_time;
+  if (timeout == 0s) return check_time;
   // A finished flow expects no packet, and a connect's next SYN can open another session.
   const Time timeout_start = phase == FlowPhase::kHalfClosed ? idle_start : packet_time;
   // A reply that has reached the gateway within the timeout may still be on its way here.
-  const Duration delay = phase == FlowPhase::kClosed
-                             ? std::max({timeout, max_packet_age_, kMaxAckDelay})
-                             : timeout + max_packet_age_;
-  const Time notice_time =
+  const Duration delay = phase == FlowPhase::kClosed ? GetClosedDelay(*attachment.timeouts)
+                                                     : timeout + max_packet_age_;
+  Time notice_time =
       std::max(timeout_start + delay, absence_end_ + std::min({absence_, delay, kMaxSuspension}));
-  if (now < notice_time) return std::min(notice_time, expiry_time);
+  if (entry.id.IsTcp() && entry.tcp.NeedsProbe() && phase != FlowPhase::kHalfClosed) {
+    if (entry.probes.count < kConfirmingProbeCount) return check_time;
+    notice_time = std::max(
+        notice_time, ToTime(entry.probes.last_time + 1) + GetProbeDelay(*attachment.timeouts) / 2);
+  }
+  if (now < notice_time) return std::min(notice_time, check_time);
   const int doubling_count = std::min<int>(entry.notice_count, kMaxRetryDoublingCount);
   QueueNotice(index);
   return now + kFirstRetryDelay * (1 << doubling_count);
+}
+
+Time FlowScanner::CheckProbe(Time now, FlowIndex index, const tunnel::FlowTimeouts& timeouts) {
+  FlowEntry entry = flows_.table().GetEntry(index);
+  SocketProbes& probes = entry.probes;
+  const Duration delay = GetProbeDelay(timeouts);
+  const Time packet_time = ToTime(entry.last_packet_time + 1);
+  const auto get_probe_time = [&] {
+    const bool awaits_notice = entry.tcp.IsClosed() || entry.GetPhase() == FlowPhase::kOpening;
+    if (!entry.tcp.NeedsProbe() ||
+        probes.count >= (awaits_notice ? kConfirmingProbeCount : kMaxProbeCount)) {
+      return kNever;
+    }
+    const Duration interval = delay * (int64_t{1} << probes.count);
+    // A late probe leaves time for its answer.
+    return std::max(packet_time + 2 * interval - delay, ToTime(probes.last_time) + interval / 2);
+  };
+  if (now >= get_probe_time()) {
+    // Only the remote endpoint can tell if the VM is silent. Its probes refresh the session.
+    probes.awaits_remote = probes.awaits_vm && entry.tcp.CanProbeRemote() &&
+                           now - packet_time < timeouts.tcp_established_ms * 1ms / 4;
+    probes.awaits_vm = true;
+    probes.last_time = ToCoarseTime(now);
+    ++probes.count;
+    entry.tcp.TrackVmProbe();
+    flows_.table().WriteEntry(index, entry);
+    probed_entries_.push_back(entry);
+  }
+  return std::min(get_probe_time(), now + kRecheckFactor * delay);
+}
+
+Duration FlowScanner::GetClosedDelay(const tunnel::FlowTimeouts& timeouts) const {
+  // With the two ticks, the notice's send time proves that every SYN of the flow is stale.
+  return std::max<Duration>(
+      {timeouts.tcp_closed_ms * 1ms, max_packet_age_ + 2 * kTick, kMaxAckDelay});
+}
+
+Duration FlowScanner::GetProbeDelay(const tunnel::FlowTimeouts& timeouts) const {
+  return std::min(GetClosedDelay(timeouts) / 4, kMaxProbeDelay);
 }
 
 void FlowScanner::QueueNotice(FlowIndex index) {
@@ -169,6 +228,15 @@ void FlowScanner::FlushNotices(Time now) {
     }
   }
   notice_count_ = 0;
+}
+
+void FlowScanner::FlushProbes(Time now) {
+  for (const FlowEntry& entry : probed_entries_) {
+    delegate_.SendProbe(now, entry, packet::Direction::kInbound, entry.tcp.GetVmProbe());
+    if (!entry.probes.awaits_remote) continue;
+    delegate_.SendProbe(now, entry, packet::Direction::kOutbound, entry.tcp.GetRemoteProbe());
+  }
+  probed_entries_.clear();
 }
 
 }  // namespace shardnat::host

@@ -11,6 +11,7 @@ namespace shardnat::host {
 
 // Applies the timeouts to a host's flow entries. It sends the notice of a finished flow until a
 // shard acknowledges it, and erases an entry then, or once it is idle. See tunnel/close_notice.h.
+// It probes the sockets of a quiet connection for which TcpConnection::NeedsProbe().
 class FlowScanner {
  public:
   class Delegate {
@@ -22,6 +23,9 @@ class FlowScanner {
     virtual SliceId SelectNoticeSlice(const FlowEntry& entry) = 0;
     virtual void SendNotices(Time now, VmId vm, SliceId slice,
                              std::span<const tunnel::CloseNotice> notices) = 0;
+    // Sends `probe` to the VM if `direction` is inbound, and otherwise to the remote endpoint.
+    virtual void SendProbe(Time now, const FlowEntry& entry, packet::Direction direction,
+                           const TcpSegment& probe) = 0;
   };
 
   // The entries of an attachment that is not current stay this long, for the steps of a move.
@@ -43,9 +47,15 @@ class FlowScanner {
  private:
   // Returns the time of the entry's next check, or nothing if it must be erased.
   std::optional<Time> CheckEntry(Time now, FlowIndex index);
+  // Queues the entry's probe if it is due. Returns the time of the next one.
+  Time CheckProbe(Time now, FlowIndex index, const tunnel::FlowTimeouts& timeouts);
+  Duration GetClosedDelay(const tunnel::FlowTimeouts& timeouts) const;
+  // The time from a flow's last packet to its first probe.
+  Duration GetProbeDelay(const tunnel::FlowTimeouts& timeouts) const;
   void QueueNotice(FlowIndex index);
   void SuspendNoticesAfterAbsence(Time now);
   void FlushNotices(Time now);
+  void FlushProbes(Time now);
 
   FlowStore& flows_;
   const OutageHistory& outages_;
@@ -60,6 +70,7 @@ class FlowScanner {
   Duration absence_{};
   std::map<std::pair<VmId, SliceId>, std::vector<tunnel::CloseNotice>> notices_;  // Of one step.
   size_t notice_count_ = 0;
+  std::vector<FlowEntry> probed_entries_;  // Of one step.
 };
 
 }  // namespace shardnat::host

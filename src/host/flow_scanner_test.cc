@@ -46,6 +46,15 @@ class FlowScannerTest : public testing::Test, FlowScanner::Delegate {
   void DeliverSegment(const TcpSegment& segment) {
     flows_->TrackInbound(now_, {MakeId(Protocol::kTcp, 443), segment});
   }
+  FlowAction SendSegment(const TcpSegment& segment) {
+    const FlowPacket packet{MakeId(Protocol::kTcp, 443), segment};
+    return flows_->TrackOutbound(packet, {ToCoarseTime(now_)}, [](bool) { return true; }).action;
+  }
+  void OpenAndHalfCloseConnection() {
+    OpenConnection();
+    SendSegment({100, 101, 500, 0, tcp::kFin | tcp::kAck});
+    DeliverSegment({500, 500, 101, 77, tcp::kAck});
+  }
   tunnel::PacketMarks OpenConnection() {
     const tunnel::PacketMarks marks = SendSyn();
     DeliverSegment({499, 500, 100, 0, tcp::kSyn | tcp::kAck});
@@ -86,8 +95,25 @@ class FlowScannerTest : public testing::Test, FlowScanner::Delegate {
   std::optional<FlowStore> flows_;
   std::optional<FlowScanner> scanner_;
   size_t datagram_count_ = 0;
+  // The answers to probes. By default the endpoints are silent.
+  std::optional<TcpSegment> vm_answer_;
+  std::optional<TcpSegment> remote_answer_;
+  std::vector<TcpSegment> vm_probes_;
+  std::vector<TcpSegment> remote_probes_;
 
  private:
+  void SendProbe(Time /*now*/, const FlowEntry& entry, packet::Direction direction,
+                 const TcpSegment& probe) override {
+    const bool is_for_vm = direction == packet::Direction::kInbound;
+    (is_for_vm ? vm_probes_ : remote_probes_).push_back(probe);
+    const std::optional<TcpSegment>& answer = is_for_vm ? vm_answer_ : remote_answer_;
+    if (!answer) return;
+    const FlowVerdict verdict =
+        is_for_vm ? flows_->TrackOutbound({entry.id, *answer}, {ToCoarseTime(now_)},
+                                          [](bool) { return true; })
+                  : flows_->TrackInbound(now_, {entry.id, *answer});
+    EXPECT_EQ(verdict.action, FlowAction::kConsumeProbeAnswer);
+  }
   bool HasAttachment(AttachmentKey attachment) const override { return attachment == attachment_; }
   SliceId SelectNoticeSlice(const FlowEntry& /*entry*/) override { return {}; }
   void SendNotices(Time /*now*/, VmId /*vm*/, SliceId /*slice*/,
@@ -106,7 +132,7 @@ TEST_F(FlowScannerTest, RepeatsANoticeUntilItsAckAlsoAfterARestart) {
   EXPECT_EQ(notice.connection_number, marks.connection_number);
   EXPECT_EQ(RunFor(4s), std::vector(3, notice));
   StartAgent();
-  EXPECT_EQ(RunFor(9s), std::vector(3, notice));
+  EXPECT_EQ(RunFor(9s), std::vector(5, notice));
   scanner_->HandleAck(attachment_, notice);
   EXPECT_EQ(GetEntryCount(), 0);
   EXPECT_TRUE(RunFor(20s).empty());
@@ -146,11 +172,125 @@ TEST_F(FlowScannerTest, IdleFlowsGetNoNoticeAndLoseTheirEntries) {
   SendPacket({.id = MakeId(Protocol::kUdp, 443)});
   SendPacket({.id = MakeId(Protocol::kIcmp, 0)});
   const Time start = now_;
-  for (const Duration timeout : {30s, 300s, 600s}) {
+  for (const Duration timeout : {30s, 300s, 660s}) {
     EXPECT_TRUE(RunFor(start + timeout - now_).empty());
     const uint32_t entry_count = GetEntryCount();
     EXPECT_TRUE(RunFor(kMaxLateness).empty());
     EXPECT_EQ(GetEntryCount(), entry_count - 1);
+  }
+  EXPECT_TRUE(vm_probes_.empty());
+}
+
+TEST_F(FlowScannerTest, ResetThatRefreshesAnOverdueSessionFindsItsEntry) {
+  OpenConnection();
+  RunFor(601s);
+  DeliverSegment({500, 500, 0, 0, tcp::kRst});
+  ExpectNoticeAfter(10s);
+}
+
+// The segments equal those of a closed socket, whose RST the server has accepted.
+TEST_F(FlowScannerTest, LostResetOfAFirewallInTheVmClosesNothing) {
+  OpenAndHalfCloseConnection();
+  DeliverSegment({500, 505, 100, 0, tcp::kFin | tcp::kAck});
+  SendSegment({100, 100, 0, 0, tcp::kRst});
+  vm_answer_ = {101, 101, 500, 0, tcp::kAck};
+  EXPECT_TRUE(RunFor(700s).empty());
+  EXPECT_TRUE(remote_probes_.empty());
+  EXPECT_EQ(GetEntryCount(), 0);  // The answers do not delay its expiry.
+}
+
+TEST_F(FlowScannerTest, ResetThatTheVmsSocketSurvivesCostsOneProbe) {
+  vm_answer_ = {100, 100, 500, 0, tcp::kAck};
+  OpenAndResetConnection();
+  ++inside_port_;
+  OpenConnection();
+  SendSegment({70'100, 70'100, 500, 0, tcp::kRst | tcp::kAck});
+  EXPECT_TRUE(RunFor(500s).empty());
+  EXPECT_EQ(vm_probes_.size(), 2);
+}
+
+TEST_F(FlowScannerTest, CloseWithTwoFinsNeedsNoProbe) {
+  OpenAndHalfCloseConnection();
+  DeliverSegment({500, 501, 101, 0, tcp::kFin | tcp::kAck});
+  SendSegment({101, 101, 501, 0, tcp::kAck});
+  ExpectNoticeAfter(10s);
+  EXPECT_TRUE(vm_probes_.empty());
+}
+
+// Its next segment would restore the entry of a NAT in the VM, which answers a probe with a RST.
+TEST_F(FlowScannerTest, SocketThatAwaitsNothingGetsNoProbe) {
+  OpenConnection();
+  DeliverSegment({500, 501, 100, 0, tcp::kFin | tcp::kAck});
+  SendSegment({100, 100, 501, 0, tcp::kAck});
+  RunFor(700s);
+  EXPECT_TRUE(vm_probes_.empty());
+}
+
+TEST_F(FlowScannerTest, OrphanThatTimesOutEndsAtTheNextProbe) {
+  OpenAndHalfCloseConnection();
+  vm_answer_ = {101, 101, 500, 0, tcp::kAck};
+  EXPECT_TRUE(RunFor(60s).empty());
+  ASSERT_EQ(vm_probes_.size(), 4);
+  const TcpSegment& probe = vm_probes_.back();
+  EXPECT_EQ(std::tie(probe.sequence, probe.ack, probe.window), std::tuple(499U, 101U, 77));
+  vm_answer_ = {101, 101, 0, 0, tcp::kRst};
+  EXPECT_FALSE(RunFor(30s).empty());
+}
+
+TEST_F(FlowScannerTest, FirewallThatRejectsForAFewSecondsEndsNothing) {
+  OpenAndHalfCloseConnection();
+  vm_answer_ = {101, 101, 0, 0, tcp::kRst};
+  EXPECT_TRUE(RunFor(9s).empty());
+  vm_answer_ = {101, 101, 500, 0, tcp::kAck};
+  EXPECT_TRUE(RunFor(700s).empty());
+}
+
+TEST_F(FlowScannerTest, ConnectionOfASilentVmEndsOnlyAtTheServersReset) {
+  OpenAndHalfCloseConnection();
+  EXPECT_TRUE(RunFor(10s).empty());
+  remote_answer_ = {500, 500, 101, 0, tcp::kAck};
+  EXPECT_TRUE(RunFor(50s).empty());
+  ASSERT_EQ(remote_probes_.size(), 3);
+  EXPECT_EQ(std::tie(remote_probes_[0].sequence, remote_probes_[0].ack), std::tuple(100U, 500U));
+  remote_answer_ = {500, 500, 0, 0, tcp::kRst};
+  EXPECT_FALSE(RunFor(30s).empty());
+}
+
+TEST_F(FlowScannerTest, SilenceEndsNoEstablishedConnection) {
+  OpenAndHalfCloseConnection();
+  EXPECT_TRUE(RunFor(700s).empty());
+  EXPECT_EQ(remote_probes_.size(), 4);  // Each refreshes the session, so they stop early.
+}
+
+TEST_F(FlowScannerTest, ServerThatMayUseSynCookiesGetsNoProbe) {
+  OpenConnection();
+  SendSegment({100, 110, 500, 0, tcp::kAck});
+  RunFor(100s);
+  EXPECT_FALSE(vm_probes_.empty());
+  EXPECT_TRUE(remote_probes_.empty());
+}
+
+TEST_F(FlowScannerTest, LoneSynAckThatTheVmIgnoresIsAnAbandonedConnect) {
+  SendSyn();
+  DeliverSegment({499, 500, 100, 0, tcp::kSyn | tcp::kAck});
+  scanner_->HandleAck(attachment_, ExpectNoticeAfter(60s + kMaxPacketAge));
+
+  SendSyn();
+  DeliverSegment({499, 500, 100, 0, tcp::kSyn | tcp::kAck});
+  vm_answer_ = {100, 100, 500, 0, tcp::kAck};  // Its device has dropped the first ACK.
+  EXPECT_TRUE(RunFor(700s).empty());
+}
+
+TEST_F(FlowScannerTest, UnansweredProbeConsumesNoDataKeepaliveOrAbort) {
+  for (const TcpSegment& segment :
+       std::vector<TcpSegment>{{100, 101, 500, 0, tcp::kAck},
+                               {99, 99, 500, 0, tcp::kAck},
+                               {100, 100, 500, 0, tcp::kRst | tcp::kAck}}) {
+    ++inside_port_;
+    OpenAndResetConnection();
+    RunFor(3s);
+    EXPECT_EQ(SendSegment(segment), FlowAction::kForward);
+    EXPECT_EQ(SendSegment({100, 100, 500, 0, tcp::kAck}), FlowAction::kForward);
   }
 }
 
@@ -169,7 +309,7 @@ TEST_F(FlowScannerTest, NoticeWaitsUntilNoSynCanBeInFlight) {
   timeouts.tcp_closed_ms = 1;
   scanner_->SetTimeouts(attachment_, timeouts);
   OpenAndResetConnection();
-  ExpectNoticeAfter(900ms);
+  ExpectNoticeAfter(kMaxPacketAge + 134ms);
 }
 
 TEST_F(FlowScannerTest, DnsFlowEndsOnlyOnceEveryQueryHasItsResponse) {

@@ -69,6 +69,7 @@ HostAgent::HostAgent(const HostConfig& config, const HostEnvironment& environmen
       report_send_clock_offset_(environment.report_send_clock_offset),
       report_map_(environment.report_map),
       announces_attachments_(environment.announces_attachments),
+      sends_socket_probes_(environment.sends_socket_probes),
       max_packet_age_(config.link.max_packet_age),
       tunnel_mtu_(config.link.underlay_mtu - tunnel::kMaxOverhead),
       random_(std::move(random)),
@@ -116,6 +117,20 @@ void HostAgent::SendNotices(Time now, VmId vm, SliceId slice,
   counters_.Add(HostCounter::kCloseNotices, notices.size());
   SendMessage(now, sender, MessageType::kCloseNotices,
               {reinterpret_cast<const uint8_t*>(notices.data()), notices.size_bytes()}, slice);
+}
+
+void HostAgent::SendProbe(Time now, const FlowEntry& entry, packet::Direction direction,
+                          const TcpSegment& probe) {
+  const AttachedVm* vm = attachments_.FindVm(GetVmId(entry.id.attachment));
+  if (vm == nullptr || !sends_socket_probes_) return;
+  counters_.Add(HostCounter::kSocketProbes);
+  if (direction == packet::Direction::kOutbound) return SendAck(now, entry, probe);
+  packet::ResponseBuffer buffer;
+  vm_sink_.WritePacket(
+      vm->token.vm,
+      packet::BuildTcpSegment(GetRemote(entry.id.tuple),
+                              {vm->token.inside_address, GetInsidePort(entry.id.tuple)},
+                              probe.flags, probe.sequence, probe.ack, probe.window, buffer));
 }
 
 ExportedFlows HostAgent::ExportFlows(AttachmentKey attachment) {
@@ -183,6 +198,7 @@ void HostAgent::SendPacket(Time now, AttachedVm& vm, const PacketView& packet, s
   if (verdict.action == FlowAction::kForward) {
     return SendToSlice(now, vm, packet, flow_hash, verdict, split, range);
   }
+  if (verdict.action == FlowAction::kConsumeProbeAnswer) return;
   drops_.Add(verdict.action == FlowAction::kDropForRate ? Drop::kVmRateLimited : Drop::kVmFlowLimit,
              segment_count);
 }
@@ -380,6 +396,7 @@ void HostAgent::DeliverPacket(Time now, Endpoint source, AttachedVm& vm, Bytes b
     tracked->is_copy = is_copy && packet.kind != packet::PacketKind::kFragment;
     const FlowVerdict verdict = flows_.TrackInbound(now, *tracked);
     if (!verdict.has_entry) importer_.RecordPacketWithoutEntry(*tracked, kInbound);
+    if (verdict.action == FlowAction::kConsumeProbeAnswer) return;
     if (verdict.action == FlowAction::kWithhold) {
       if (tracked->segment.IsEmpty()) duplicate_acks_.RecordWithheldAck(now, tracked->id);
       return counters_.Add(tracked->segment.IsEmpty() ? HostCounter::kAcksWithheld

@@ -33,7 +33,8 @@ struct HostEnvironment {
   std::function<void(const placement::MapPointer&)> report_map = [](const auto&) {};
   // False for a load generator, whose VMs have no sessions from an earlier attachment.
   bool announces_attachments = true;
-  FlowMemory flow_memory;  // Without any, the agent allocates its own.
+  bool sends_socket_probes = true;  // False for a load generator, whose endpoints have no sockets.
+  FlowMemory flow_memory;           // Without any, the agent allocates its own.
 };
 
 // The output side of the VMs' devices.
@@ -82,6 +83,8 @@ class HostAgent final : public NodeCore, private FlowScanner::Delegate {
   SliceId SelectNoticeSlice(const FlowEntry& entry) override;
   void SendNotices(Time now, VmId vm, SliceId slice,
                    std::span<const tunnel::CloseNotice> notices) override;
+  void SendProbe(Time now, const FlowEntry& entry, packet::Direction direction,
+                 const TcpSegment& probe) override;
 
   // Applies the limits of `vm` to `packet`, and updates its flow's entry.
   FlowVerdict TrackVmPacket(Time now, AttachedVm& vm, const packet::PacketView& packet,
@@ -120,6 +123,7 @@ class HostAgent final : public NodeCore, private FlowScanner::Delegate {
   const std::function<void(Duration)> report_send_clock_offset_;
   const std::function<void(const placement::MapPointer&)> report_map_;
   const bool announces_attachments_;
+  const bool sends_socket_probes_;
   const Duration max_packet_age_;
   const size_t tunnel_mtu_;
   Random random_;

@@ -6,8 +6,8 @@ namespace shardnat::host {
 
 std::string_view GetName(HostCounter counter) {
   constexpr std::array kNames = {
-      "packets_to_routers", "packets_to_vms",  "redirects",
-      "acks_withheld",      "copies_withheld", "close_notices",
+      "packets_to_routers", "packets_to_vms", "redirects",     "acks_withheld",
+      "copies_withheld",    "close_notices",  "socket_probes",
   };
   static_assert(kNames.size() == ToNumber(HostCounter::kCount));
   return kNames.at(ToNumber(counter));

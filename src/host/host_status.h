@@ -16,6 +16,7 @@ enum class HostCounter : uint8_t {
   kAcksWithheld,
   kCopiesWithheld,
   kCloseNotices,
+  kSocketProbes,
   kCount
 };
 std::string_view GetName(HostCounter counter);

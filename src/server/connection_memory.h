@@ -25,7 +25,7 @@ struct ConnectionMemory {
   // The flow table follows it.
   struct Header {
     // Increment it with every change of this struct or of the table's memory.
-    static constexpr uint32_t kFormatVersion = 12;
+    static constexpr uint32_t kFormatVersion = 13;
 
     uint32_t format_version = 0;
     std::array<DeviceReads, 32'768> reads_by_descriptor;

@@ -188,6 +188,20 @@ def test_attach_after_the_death_of_a_host_ends_sessions_only_with_a_detach(start
     wait_for_no_session(cluster)
 
 
+def test_close_that_only_a_dead_host_has_seen_is_freed_by_a_detach(start_cluster):
+    cluster = start_cluster(shards=3, settings=TAKEOVER_SETTINGS)
+    close_during_takeover(cluster)
+    cluster.crash_node("host-0")
+    wait_beyond_timers()
+    assert len(list_sessions(cluster)) == 1
+    cluster.run("vm", "detach", 1000, "--force")
+    wait_for_no_session(cluster)
+    attach_vm_again(cluster, "host-1")
+    wait_until(lambda: cluster.run_json("tenant", "show", 1)["session_count"] == 0,
+               "the tenant's count is 0")
+    assert_delivery(*connect_pair(cluster))
+
+
 def test_half_closed_timeout_of_a_tenant_ends_only_half_closed_connections(start_cluster):
     cluster = start_cluster(shards=2)
     half_closed_client, _ = connect_pair(cluster)

@@ -71,6 +71,16 @@ struct PacketTime {
   uint64_t connection_counter = 0;  // tunnel::ToConnectionCounter() of the send clock.
 };
 
+// The probes since a TCP flow's last packet.
+struct SocketProbes {
+  static constexpr tunnel::CoarseTime kMaxAckDelay = 16;  // Of the VM. About 1 s.
+
+  tunnel::CoarseTime last_time = 0;
+  uint8_t count = 0;
+  bool awaits_vm = false;
+  bool awaits_remote = false;
+};
+
 // Invariant: no SYN or DNS query carries a number for which a notice has been sent.
 // NOLINTNEXTLINE(bugprone-tagged-union-member-count): `id.protocol` is the tag.
 struct FlowEntry {
@@ -118,12 +128,35 @@ struct FlowEntry {
     return true;
   }
 
+  // Returns false, and changes nothing, unless `packet` answers the last probe. No endpoint may get
+  // such an answer: it could reset a socket, or draw a RST that discards unread data.
+  bool TrackProbeAnswer(const FlowPacket& packet, bool is_outbound, tunnel::CoarseTime now) {
+    if (!packet.has_header || !(is_outbound ? probes.awaits_vm : probes.awaits_remote)) {
+      return false;
+    }
+    // A later ACK may be a window update, which the remote endpoint needs.
+    if (is_outbound && !packet.segment.HasFlag(packet::tcp::kRst) &&
+        now - probes.last_time > SocketProbes::kMaxAckDelay) {
+      return false;
+    }
+    const bool was_closed = tcp.IsClosed();
+    if (!(is_outbound ? tcp.TrackVmAnswer(packet.segment)
+                      : tcp.TrackRemoteAnswer(packet.segment))) {
+      return false;
+    }
+    (is_outbound ? probes.awaits_vm : probes.awaits_remote) = false;
+    // The RST may come from a firewall, so it needs the same confirmation as any other.
+    if (!was_closed && tcp.IsClosed()) RecordPacketTime(now);
+    return true;
+  }
+
   FlowId id;
   tunnel::ConnectionNumber number;  // An imported entry keeps that of its earlier attachment.
   tunnel::CoarseTime last_packet_time = 0;
   SliceId redirect = tunnel::kAnySlice;  // The slice with the session, if that is not the home.
   uint8_t notice_count = 0;              // Sent for this number. It saturates.
   bool follows_close = false;
+  SocketProbes probes;
   union {
     TcpConnection tcp{};
     DnsExchange dns;  // Unless `id.IsTcp()`. It tracks nothing unless `id.IsDns()`.
@@ -134,6 +167,7 @@ struct FlowEntry {
   bool RecordPacketTime(tunnel::CoarseTime now) {
     const bool has_paused = now - last_packet_time >= kMinPause;
     last_packet_time = now;
+    probes = {};
     return has_paused;
   }
 

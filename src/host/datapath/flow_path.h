@@ -6,7 +6,13 @@
 
 namespace shardnat::host {
 
-enum class FlowAction : uint8_t { kForward, kDropForRate, kDropForFullShare, kWithhold };
+enum class FlowAction : uint8_t {
+  kForward,
+  kDropForRate,
+  kDropForFullShare,
+  kWithhold,
+  kConsumeProbeAnswer,
+};
 
 struct FlowVerdict {
   FlowAction action = FlowAction::kForward;
@@ -31,13 +37,17 @@ FlowVerdict DecideOutbound(FlowTable& table, FlowShare& share, const FlowPacket&
                            PacketTime time, const auto& admit) {
   FlowIndex index = table.FindEntry(packet.id);
   const bool is_first_packet = packet.id.IsTcp() ? packet.MayBeSyn() : index == kNoFlow;
+  FlowEntry entry = index == kNoFlow ? MakeFlowEntry(packet.id, time) : table.GetEntry(index);
+  if (entry.TrackProbeAnswer(packet, /*is_outbound=*/true, time.now)) {
+    UpdateEntry(table, index, entry);
+    return {.action = FlowAction::kConsumeProbeAnswer, .has_entry = true};
+  }
   FlowVerdict verdict;
   if (!admit(is_first_packet)) {
     verdict.action = FlowAction::kDropForRate;
     // Any other packet still shows the state of the VM's socket.
     if (is_first_packet) return verdict;
   }
-  FlowEntry entry = index == kNoFlow ? MakeFlowEntry(packet.id, time) : table.GetEntry(index);
   verdict.marks = entry.TrackOutbound(packet, time);
   verdict.redirect = entry.redirect;
   if (index != kNoFlow) {
@@ -56,9 +66,12 @@ inline FlowVerdict DecideInbound(FlowTable& table, const FlowPacket& packet,
   const FlowIndex index = table.FindEntry(packet.id);
   if (index == kNoFlow) return {};
   FlowEntry entry = table.GetEntry(index);
-  const bool is_delivered = entry.TrackInbound(packet, now);
+  FlowAction action = FlowAction::kConsumeProbeAnswer;
+  if (!entry.TrackProbeAnswer(packet, /*is_outbound=*/false, now)) {
+    action = entry.TrackInbound(packet, now) ? FlowAction::kForward : FlowAction::kWithhold;
+  }
   UpdateEntry(table, index, entry);
-  return {.action = is_delivered ? FlowAction::kForward : FlowAction::kWithhold, .has_entry = true};
+  return {.action = action, .has_entry = true};
 }
 
 }  // namespace shardnat::host

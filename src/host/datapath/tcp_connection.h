@@ -4,6 +4,9 @@
 // and in the VM's order. A false close breaks a connection and a missed one only holds a session
 // until its idle timeout, so whatever is ambiguous counts as open. See journal/host-close-rule.md.
 //
+// Segments cannot show that an endpoint has accepted a RST, or that a socket has timed out. So the
+// agent probes the sockets of such a connection. See journal/socket-probes.md.
+//
 // The headers of this directory use no allocation, clock or library, so that BPF can run them.
 
 #include <cstdint>
@@ -70,6 +73,7 @@ class TcpConnection {
   // For any other segment from the VM.
   void TrackOutbound(const TcpSegment& segment, bool is_after_pause) {
     is_in_ack_run_ = false;
+    has_seen_reset_ |= segment.HasFlag(packet::tcp::kRst);
     if (segment.HasFlag(packet::tcp::kRst)) return TrackOutboundReset(segment);
     if (!segment.HasFlag(packet::tcp::kAck) || !SelectConnection(segment)) return;
     if (packet::IsAfter(segment.sequence_end, vm_end_)) {
@@ -100,7 +104,8 @@ class TcpConnection {
     const bool is_late_original = has_delivered_copy_ && IsRepeatedData(segment, vm_ack_);
     const bool continues_run = (is_redundant_ack && is_in_ack_run_) ||
                                (is_late_original && is_in_data_run_ && !is_after_pause);
-    is_syn_ack_repeated_ |=
+    has_seen_reset_ |= segment.HasFlag(packet::tcp::kRst);
+    is_handshake_ack_overdue_ |=
         is_tracking_ && segment.HasFlag(packet::tcp::kSyn) && (is_after_pause || is_syn_pending_);
     if (segment.HasFlag(packet::tcp::kRst)) {
       TrackInboundReset(segment);
@@ -141,8 +146,8 @@ class TcpConnection {
       return has_vm_acked_ && !IsClosed() ? FlowPhase::kOpen : FlowPhase::kOpening;
     }
     if (IsClosed()) return FlowPhase::kClosed;
-    // One ACK may be lost in the VM's device, but the VM answers each SYN-ACK.
-    if (is_syn_ack_repeated_ && !has_vm_acked_) return FlowPhase::kOpening;
+    // One ACK may be lost in the VM's device, but the VM answers each SYN-ACK and probe.
+    if (is_handshake_ack_overdue_ && !has_vm_acked_) return FlowPhase::kOpening;
     return is_confirmed_ && (has_vm_fin_ || IsRemoteFinAcked()) ? FlowPhase::kHalfClosed
                                                                 : FlowPhase::kOpen;
   }
@@ -174,12 +179,64 @@ class TcpConnection {
     return is_confirmed_ && segment.sequence_end - remote_ack_ - 1 >= vm_end_ - remote_ack_;
   }
 
+  // Whether the VM's socket may have ended, or survived a RST, without a segment that shows it.
+  // Such a socket awaits the remote endpoint's segments. Any other may be live although the VM
+  // answers with a RST, because its own next segment restores the state of a NAT in the VM.
+  bool NeedsProbe() const {
+    return is_confirmed_ && !AreBothFinsAcked() &&
+           (has_seen_reset_ || has_vm_fin_ || is_syn_pending_ || !has_vm_acked_ ||
+            remote_ack_ != vm_end_ || highest_end_ != vm_ack_);
+  }
+  // A server that may have no socket yet could take a probe for the ACK of a SYN cookie.
+  bool CanProbeRemote() const {
+    return has_vm_acked_ && !is_syn_pending_ && !IsClosed() &&
+           (!has_syn_ || !FollowsSyn(remote_ack_) || highest_end_ != vm_ack_);
+  }
+  bool IsClosed() const {
+    return is_refused_ || IsResetByRemote() || IsResetByVm() || AreBothFinsAcked();
+  }
+
+  // Keepalives (RFC 9293 section 3.8.4), which change no socket. Without one, the answer is a RST.
+  TcpSegment GetVmProbe() const {
+    return {vm_ack_ - 1, vm_ack_ - 1, remote_ack_, remote_window_, packet::tcp::kAck};
+  }
+  TcpSegment GetRemoteProbe() const {
+    return {remote_ack_ - 1, remote_ack_ - 1, vm_ack_, vm_window_, packet::tcp::kAck};
+  }
+  void TrackVmProbe() { is_handshake_ack_overdue_ = true; }
+
+  // These return false, and change nothing, unless `segment` can be the answer to a probe.
+  bool TrackVmAnswer(const TcpSegment& segment) {
+    if (!IsProbeAnswer(segment, remote_ack_, vm_end_)) return false;
+    TrackOutbound(segment, /*is_after_pause=*/true);
+    has_seen_reset_ = segment.HasFlag(packet::tcp::kRst);
+    return true;
+  }
+  bool TrackRemoteAnswer(const TcpSegment& segment) {
+    if (!IsProbeAnswer(segment, vm_ack_, highest_end_)) return false;
+    // The VM does not get an ACK, so it must not count as delivered.
+    if (segment.HasFlag(packet::tcp::kRst)) {
+      has_seen_reset_ = true;
+      TrackInboundReset(segment);
+    }
+    return true;
+  }
+
  private:
   // How far a segment's acknowledgment may lag for the VM to accept its data.
   static constexpr uint32_t kMaxAckLag = 1 << 16;
 
   static uint32_t HashBoundary(uint32_t sequence) {
     return static_cast<uint32_t>(MixBits(uint64_t{sequence} + 1) >> 32);
+  }
+
+  // `sender_end` is the end of what its sender has sent. The sender's own keepalives precede that.
+  static bool IsProbeAnswer(const TcpSegment& segment, uint32_t probe_ack, uint32_t sender_end) {
+    if (!segment.IsEmpty()) return false;
+    return segment.flags == packet::tcp::kRst
+               ? segment.sequence == probe_ack
+               : (segment.flags & (packet::tcp::kAck | packet::tcp::kRst)) == packet::tcp::kAck &&
+                     segment.sequence + 1 != sender_end;
   }
 
   uint32_t GetSynEnd() const { return syn_sequence_ + 1 + syn_data_size_; }
@@ -203,9 +260,15 @@ class TcpConnection {
              (has_remote_fin_ || remote_ack_ + 1 == vm_end_ || highest_end_ != vm_ack_)));
   }
 
-  bool IsClosed() const {
-    return is_refused_ || IsResetByRemote() || IsResetByVm() ||
-           (has_vm_fin_ && remote_ack_ == vm_end_ && IsRemoteFinAcked());
+  bool AreBothFinsAcked() const {
+    return has_vm_fin_ && remote_ack_ == vm_end_ && IsRemoteFinAcked();
+  }
+
+  // The VM acknowledges only what has been delivered, and its device loses little of what it sends.
+  bool IsFarFromConfirmedNumbers(const TcpSegment& segment) const {
+    return is_confirmed_ && !packet::IsNear(segment.sequence, vm_end_, packet::kSmallGap) &&
+           !packet::IsInRange(segment.ack, vm_ack_ - packet::kSmallGap,
+                              highest_end_ + packet::kSmallGap);
   }
 
   // Forgets the connection, but not the SYN.
@@ -248,7 +311,7 @@ class TcpConnection {
     if ((is_syn_pending_ || is_refused_) &&
         FollowsSyn(segment.sequence + segment.HasFlag(packet::tcp::kSyn))) {
       AcceptSyn(segment.ack);
-    } else if (!is_tracking_ ||
+    } else if (!is_tracking_ || IsFarFromConfirmedNumbers(segment) ||
                packet::AreNumbersDistant(segment.sequence, segment.ack, vm_end_, vm_ack_)) {
       if (is_confirmed_) return false;
       StartConnection(segment.sequence - 1, segment.sequence, segment.ack);
@@ -387,11 +450,12 @@ class TcpConnection {
   bool is_syn_pending_ : 1 = false;
   bool is_refused_ : 1 = false;  // Either endpoint has reset the SYN. Excludes `is_tracking_`.
   bool is_tracking_ : 1 = false;
-  bool is_syn_ack_repeated_ : 1 = false;
+  bool is_handshake_ack_overdue_ : 1 = false;
   bool has_vm_acked_ : 1 = false;
   bool is_confirmed_ : 1 = false;  // The remote endpoint has acknowledged a tracked number.
   bool has_vm_fin_ : 1 = false;    // At `vm_end_`.
   bool has_remote_fin_ : 1 = false;
+  bool has_seen_reset_ : 1 = false;  // With any numbers, since the VM's last answer to a probe.
   bool is_reset_by_vm_ : 1 = false;
   bool is_reset_at_vm_fin_ : 1 = false;
   bool is_reset_at_remote_ack_ : 1 = false;

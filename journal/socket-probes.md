@@ -1,0 +1,50 @@
+# The host asks the sockets what their segments leave open
+
+## Problem
+
+The [close rule](host-close-rule.md) reads segments, and two things leave no segment.
+
+- **An endpoint ignores a RST.** A firewall in the VM drops one, or sends one that is lost. A stale socket aborts with nearby numbers. Each ended a live connection.
+- **A socket times out.** An orphan waits in FIN-WAIT-2 for a RST that was lost, or conntrack rejects a connection's segments until both ends give up.
+  About 100 sessions in a million stayed for `timeouts.tcp_established`.
+
+In both, the segments equal those of a connection in the opposite state, so no further case of the rule could tell them apart.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Count no RST | Every abort leaks |
+| A shorter timeout for unfinished connections | Ends a half-closed connection whose response is slow, and a paused VM's |
+| Probe every idle connection | A masquerading VM that has lost its conntrack entry answers with a RST, although its socket's next segment would restore the entry |
+| Any RST only suspects, and the probe alone decides | A stateful firewall is silent about a closed socket, so each of its aborts leaks |
+| **The rule stays, and probes correct it in both directions** | Chosen |
+
+A probe is a TCP keepalive that the agent writes into the VM. The answer goes through the ordinary rule: an ACK cancels a RST, and a RST at the server's last ACK closes.
+Only a socket that awaits the server is probed: after a RST, after its own FIN, in a handshake, or with unacknowledged data. Its answer is thus what the server would get.
+A RST that answers a probe is confirmed by two more probes, like any other, so a firewall that rejects for a few seconds ends nothing.
+If the VM is silent, the server is probed too, because a connection whose server has no socket is dead whatever the VM does.
+
+## Why the shards' keepalives failed, and these do not
+
+| [Their fault](bug-keepalives-break-live-connections.md) | Now |
+|---|---|
+| The answer restarted the server's keepalive timer, or drew a RST that discarded unread data | The host consumes the answer |
+| Identical answers shortened conntrack's timeout | One probe and one answer alternate |
+| Stale numbers drew a RST from a NAT, or set a window of 0 | The host has the exact numbers and window |
+| Every session was probed after a failover | No fault causes a probe |
+
+## Cost
+
+A close with two FINs costs nothing. An abort costs two packets into the VM and two answers, none of which leaves the host: 80 packets a second on each of 2,000 hosts,
+if a fifth of 400,000 flows/s abort. A half-closed connection gets 11 probes in 8,400 s. The entry grows by 8 bytes. No packet marks an entry as unfinished,
+which would cost the data path a second cache line, so the agent reads each TCP entry every 40 s.
+
+## Wrong guesses
+
+The first version consumed the VM's next pure ACK however late it came. A scenario with a silent VM lost a real one, which could be a window update. An ACK now counts for 1 s.
+
+## What stays undecidable
+
+A VM that answers nothing equals a paused one. If its server is silent too, the session stays. If it ignored an exact RST and is also silent for both probes, the RST counts.
+A socket that vanishes from a connection with nothing outstanding is not probed, for the reason in the table.

@@ -1,0 +1,95 @@
+"""The host asks kernel sockets about what their segments leave open."""
+
+import socket
+import struct
+import time
+
+import pytest
+
+from harness.churn import abort_connection, assert_delivery
+from harness.cluster import SERVER_ADDRESS
+from harness.waiting import wait_until
+from test_closes import VM, connect_pair, count_received_segments, list_sessions
+
+SETTINGS = {"timeouts.tcp_closed": "1s", "timeouts.tcp_opening": "2s"}
+TCP_REPAIR, TCP_REPAIR_QUEUE, TCP_QUEUE_SEQ = 19, 20, 21
+RECEIVE_QUEUE, SEND_QUEUE = 1, 2
+ACK, RST_ACK = 0x10, 0x14
+
+
+def get_sequence_numbers(connection):
+    """Returns the next sequence number and the acknowledgment number."""
+    numbers = []
+    connection.setsockopt(socket.IPPROTO_TCP, TCP_REPAIR, 1)
+    for queue in (SEND_QUEUE, RECEIVE_QUEUE):
+        connection.setsockopt(socket.IPPROTO_TCP, TCP_REPAIR_QUEUE, queue)
+        numbers.append(connection.getsockopt(socket.IPPROTO_TCP, TCP_QUEUE_SEQ))
+    connection.setsockopt(socket.IPPROTO_TCP, TCP_REPAIR, -1)  # Without a window probe.
+    return numbers
+
+
+def send_segment(cluster, namespace, connection, flags, sequence_offset=0, ack_offset=0):
+    """Sends a segment of `connection` that its socket does not know of."""
+    source, source_port = connection.getsockname()
+    destination, destination_port = connection.getpeername()
+    sequence, ack = get_sequence_numbers(connection)
+    start = struct.pack("!HHIIBBH", source_port, destination_port,
+                        (sequence + sequence_offset) % 2**32, (ack + ack_offset) % 2**32,
+                        0x50, flags, 64)
+    pseudo_header = (socket.inet_aton(source) + socket.inet_aton(destination)
+                     + struct.pack("!HH", socket.IPPROTO_TCP, 20))
+    checksum = 0xffff - sum(struct.unpack("!14H", pseudo_header + start)) % 0xffff
+    with cluster.enter_namespace(namespace), \
+            socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_TCP) as raw:
+        raw.bind((source, 0))
+        raw.sendto(start + struct.pack("!HH", checksum, 0), (destination, 0))
+
+
+def drop_segments(cluster, namespace, hook, condition):
+    cluster.run_in(namespace, "nft", f"""add table ip test;
+        add chain ip test {hook} {{ type filter hook {hook} priority 0; }};
+        add rule ip test {hook} {condition} drop""")
+
+
+def test_reset_that_the_vms_socket_survives_ends_no_session(start_cluster):
+    cluster = start_cluster(shards=2, hosts=1, settings=SETTINGS)
+    pairs = [connect_pair(cluster, server_port=7000 + index) for index in range(4)]
+    pairs[3][0].shutdown(socket.SHUT_WR)
+    drop_segments(cluster, VM, "input", "tcp flags rst")
+    time.sleep(0.3)
+    send_segment(cluster, "internet", pairs[0][1], RST_ACK)
+    send_segment(cluster, VM, pairs[1][0], RST_ACK, sequence_offset=70_000)
+    for flags in (ACK, RST_ACK):  # The end of an aborted upload on the same tuple.
+        send_segment(cluster, VM, pairs[2][0], flags, 5_000_000, -600_000)
+    segment_counts = [count_received_segments(side) for side in pairs[3]]
+    time.sleep(3)
+    assert len(list_sessions(cluster)) == len(pairs)
+    client_count, server_count = map(count_received_segments, pairs[3])
+    assert client_count > segment_counts[0] and server_count == segment_counts[1]
+    for client, server in pairs:
+        assert_delivery(server, client)
+
+
+def test_socket_that_ends_without_a_segment_loses_its_session(start_cluster):
+    cluster = start_cluster(shards=2, hosts=1, settings=SETTINGS)
+    pairs = [connect_pair(cluster, server_port=7000 + index) for index in range(2)]
+    drop_segments(cluster, "internet", "output", "tcp sport 7000 tcp flags rst")
+    for client, _ in pairs:
+        client.setsockopt(socket.IPPROTO_TCP, socket.TCP_LINGER2, 1)  # FIN-WAIT-2 lasts 1 s.
+        client.close()
+    time.sleep(0.2)
+    abort_connection(pairs[0][1])
+
+    # The VM's firewall drops the probes, and the server's socket ends silently too.
+    drop_segments(cluster, VM, "input", "tcp sport 7001-7002")
+    pairs[1][1].setsockopt(socket.IPPROTO_TCP, TCP_REPAIR, 1)
+    pairs[1][1].close()
+
+    # The VM ignores a SYN-ACK, which the server does not repeat.
+    with cluster.create_socket("internet") as listener, cluster.create_socket(VM) as client:
+        listener.bind((SERVER_ADDRESS, 7002))
+        listener.listen()
+        client.settimeout(0.3)
+        with pytest.raises(TimeoutError):
+            client.connect((SERVER_ADDRESS, 7002))
+    wait_until(lambda: not list_sessions(cluster), "the sessions end", 15)
