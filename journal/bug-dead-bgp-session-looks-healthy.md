@@ -1,4 +1,4 @@
-#A dead BGP session looked healthy
+# A dead BGP session looked healthy
 
 **Found by** a model tester of the hosts and routers. For shards it was a documented limit.
 

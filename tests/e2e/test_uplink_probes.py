@@ -48,7 +48,7 @@ def connect_to_border(cluster):
 def test_every_gateway_of_a_multipath_route_is_probed(cluster):
     gateways = [cluster.describe_node(BORDER)["address"], "100.64.9.9"]
     run_ip_commands(cluster, SHARD, f"neighbor add {gateways[1]} lladdr 02:00:00:00:09:09 dev eth0")
-#Equal weights put each hash into one half, so one of the two orders selects the live gateway.
+    # Equal weights put each hash into one half, so one of the two orders selects the live gateway.
     for first, second in (gateways, reversed(gateways)):
         run_ip_commands(cluster, SHARD,
                         f"route replace default nexthop via {first} nexthop via {second}")
@@ -101,12 +101,8 @@ def test_probes_follow_a_change_of_the_uplinks_address(cluster):
 def test_uplinks_that_drop_only_large_packets_are_noticed(cluster):
     addresses = ", ".join(cluster.describe_node(node)["address"] for node in (SHARD, "router-0"))
     cluster.run_in(BORDER, "nft", f"""add table ip fault
-        add chain ip fault input {
-  { type filter hook input priority 0; }}
-        add rule ip fault input ip saddr {
-  {
-    { addresses }
-  }} meta length > 1399 drop""")
+        add chain ip fault input {{ type filter hook input priority 0; }}
+        add rule ip fault input ip saddr {{ {addresses} }} meta length > 1399 drop""")
     wait_until(lambda: all(row["owner"] != SHARD for row in cluster.get_status()["slices"]),
                f"{SHARD} has handed its slices over", 15)
     wait_until(lambda: {row["kind"] for row in cluster.get_status()["problems"]} >=
@@ -213,10 +209,8 @@ def drop_pings(cluster, shard, period):
     """The border router ignores one in `period` of the shard's echo requests."""
     match = f"ip saddr {cluster.describe_node(shard)['address']} icmp type echo-request"
     cluster.run_in("border-0", "nft", f"""add table ip fault
-        add chain ip fault input {
-  { type filter hook input priority 0; }}
-        add rule ip fault input {match} numgen inc mod {
-  period} 0 drop""")
+        add chain ip fault input {{ type filter hook input priority 0; }}
+        add rule ip fault input {match} numgen inc mod {period} 0 drop""")
     wait_until(lambda: cluster.get_node_status(shard).get("uplink_problem"),
                f"{shard} reports its uplink")
 
@@ -241,12 +235,11 @@ def test_buddy_outranks_an_owner_without_an_uplink_while_etcd_is_down(start_clus
     drop_pings(cluster, row["owner"], period=1)
     link, = json.loads(cluster.run_in(row["owner"], "ip", "-json", "link", "show", "eth0").stdout)
     cluster.run_in(BORDER, "nft", f"""
-        add chain ip fault forward {
-  { type filter hook forward priority 0; }}
+        add chain ip fault forward {{ type filter hook forward priority 0; }}
         add rule ip fault forward ether saddr {link["address"]} ip daddr {SERVER_ADDRESS} drop""")
     wait_until(lambda: get_metric(row["owner"]) > get_metric(row["buddy"]),
                "the owner has lowered its preference")
-#A new flow, whose packets are fragmented.
+    # A new flow, whose packets are fragmented.
     cluster.run_in("vm-1-0", "ping", "-nc1", "-W3", "-s2000", SERVER_ADDRESS)
 
 
