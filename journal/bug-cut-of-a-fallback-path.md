@@ -33,3 +33,5 @@ It delivered the test's reply, and passed the other 639 scenarios and 200 seeds.
 It was not kept. When only the relay's echoes were lost, 82 of 500 replies arrived twice. It also replays packets that are already copies, which the guarantees exclude,
 had no bound on its memory, and never ran in a real cluster. A fix along these lines has to bound the copies and count them in each packet's history.
 `CutPathTest.CutFromTheRelayOfAHostLosesNoReply` is expected to fail.
+
+Seed 103162 lost a reply in the same way, but its relay had started 0.8 s after the end of the losses: the verdict "lossy" waited for the next delivery. A relay now starts only at a probe that is itself lost.

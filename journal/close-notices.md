@@ -62,10 +62,23 @@ They were first a message of their own before each answer to a hello. In the ans
 
 An unanswered connect now has the established timeout on the shard, so it stays that long if its host dies, as that host's open connections do.
 A closed connection keeps its session while its host reaches no router.
-A SYN that the network holds until after its connection's notice opens a session that no host knows, which also has the established timeout (seed 100822).
-A shard bounds a packet's age only from below, so it accepts that SYN if nothing newer from the VM has reached it. A tombstone for each ended session would prevent that.
-`ExpectDeadSessionsToEnd()` leaves out such flows.
 
 A notice about a flow that has not closed (an unanswered connect, an answered DNS query, a half-closed
 connection) waits for the timeout plus `failover.max_packet_age`. Without that, a reply that the gateway
 had translated just before the timeout crossed the notice, and its flow lost the session (seeds 3232 and 3312).
+
+## A SYN that its notice has passed
+
+Such a SYN opened a session that no host knew. The network had held it until after a failover (seeds 100822, 2007388), or it had waited for admission behind other flows while its
+retransmission connected and closed (2257, 2002604, with a `max_packet_age` below the 900 ms of that wait). The checker had an excuse for the first kind.
+
+| Option | Why not |
+|---|---|
+| A tombstone for each ended session | It covers a bounded delay, costs an entry for each connection, and misses a notice that found no session |
+| The host repeats the notice of a retransmitted SYN until the maximum segment lifetime | A crawler's unanswered connects would fill its share of the host's table |
+| A floor of connection numbers for each VM | A retransmitted SYN keeps its number for two minutes |
+| **The host's clock** | |
+
+A notice is sent more than `max_packet_age` after the flow's last SYN, so its send stamp proves that SYN stale. The owner logs the stamp with the VM's location before it acks,
+a snapshot has the stamps of all VMs heard in the last two minutes, and admission checks the SYN's stamp again after any wait or lookup. It costs a record of 33 bytes for each message of notices.
+A home slice does not see a notice that follows a redirect, and then relies on the VM's other datagrams.

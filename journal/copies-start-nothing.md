@@ -40,6 +40,24 @@ had failed or was cut off. It first required a copy on the network in both cases
 One seed of 1,500 delivered a refused ping. The network held its copy twice, for 1.2 s in all, which is no part of its age, and a later ping had opened the session meanwhile. No margin is safe against an unbounded delay, and
 a larger one loses the copies of more live flows. The checker already excused a packet that the network had delayed until it looked new. For such a copy, that now takes 50 ms.
 
+## A reply instead of a clock
+
+That excuse hid a wrong count, and the margin also cost the first 50 ms of flows that had long been answered. A rule without any margin needs a cause and its effect:
+
+| Option | Result |
+|---|---|
+| Compare the copy's send stamp with that of the packet that opened the session | Wrong if the original overtakes the opener. Stamps count 67 ms, and each session would store one |
+| The owner's commit says whether it has refused anything lately | The tables of refused packets again, and a deposed owner's refusals are missing |
+| Only answered flows keep their copies | A one-way flow, such as syslog, would lose packets at every failure |
+| **The host marks the datagrams of a flow that has had a reply. Other copies need a margin of `max_packet_age`, plus 5% for drift** | Chosen |
+
+A reply proves that both replicas had the session before the marked datagram was sent, so no shard counts that datagram as refused for a timeout. The proof is void if the session has
+expired and a marked datagram has opened the next one. That session gets connection number 1, so the table needs no new field, and a session with a number ignores the mark.
+This includes DNS, whose sessions a notice can end. The margin is now the delay at which the checker has always counted a packet as a new one.
+
+The price: a flow without a reply loses its copies for 1 s instead of 50 ms after its start, and after a replica's snapshot. The larger margin also fixed seed 2007066,
+in which a deposed owner refused a ping whose session its successor had committed 140 ms earlier. That remains possible if the owner stays unaware for over a second.
+
 ## A killed process
 
 XDP reported a stopped worker only after its heartbeat of 60 ms, and the first packets of that time were lost. The process now holds a robust mutex in the fast path's tables, which the kernel marks

@@ -226,7 +226,8 @@ bool Cluster::IsRunning(const store::ReplicaId& replica) const {
 }
 
 Vm Cluster::AttachVm(TenantId tenant, Ipv4Address address, Node host) {
-  const Vm vm{static_cast<VmId>(++vm_count_), tenant, address};
+  // The ids differ only in their high halves, so that no truncation goes unnoticed.
+  const Vm vm{static_cast<VmId>(uint64_t{++vm_count_} << 32 | 1), tenant, address};
   MoveVm(vm, host);
   return vm;
 }

@@ -52,8 +52,8 @@ void DeliveryChecker::CheckDeliveries() {
     if (deadline > world_.now()) return;
     const bool has_session = deadline < packet.flow_end_time;
     if (!has_session && !packet.can_open_session) continue;
-    if (packet.flow->is_lost || packet.IsLostAtFailure() || IsExcused(packet, !has_session))
-      continue;
+    // A stranded original arrives late if its paused node resumes, and otherwise never.
+    if (packet.flow->is_lost || packet.needs_retry || IsExcused(packet, !has_session)) continue;
     ++checked_count;
     if (packet.delivery_time <= deadline) continue;
     world_.ReportViolation(fmt::format(

@@ -14,7 +14,7 @@ uint64_t CountUndeliveredFirstPackets(const Traffic& traffic);
 uint64_t SumRefusals(const CounterMap& counters);
 
 // Checks the promises about progress (P1, P3 and P6): every packet of a live flow, and every first
-// packet, arrives within `max_delay` unless an excuse covers it or SentPacket::IsLostAtFailure().
+// packet, arrives within `max_delay` unless an excuse covers it or SentPacket::needs_retry.
 class DeliveryChecker {
  public:
   enum class Scope : uint8_t { kFirstPackets, kAllPackets };

@@ -41,6 +41,10 @@ struct Flow {
   Time close_time = kNever;
   bool is_lost = false;  // Both replicas of its session were lost.
 
+  // Not for TCP or DNS: the VM has received a reply.
+  bool is_answered = false;
+  bool has_expired = false;  // A packet was sent while the flow was no longer live.
+
   int server_receive_count = 0;  // Without duplicates, as is `vm_receive_count`.
   int vm_receive_count = 0;
   int undelivered_count = 0;
@@ -61,11 +65,12 @@ struct SentPacket {
   // Whether the packet may create a session: a SYN, or a datagram from the VM.
   bool can_open_session = false;
   bool is_first_data = false;  // From the VM, with the first payload or FIN of a TCP connection.
+  bool is_answered = false;    // Its flow was answered, and had never expired.
   Time send_time;
   Time flow_end_time;  // Flow::GetEndTime() just before the packet was sent.
   Time delivery_time = kNever;
   // A failure has stranded the original, and a copy must not replace it: it is a SYN, first data,
-  // or a VM's datagram of a session that is new to a replica. See fastpath/copy_rules.h.
+  // or an unanswered datagram of a session that is new to a replica. See fastpath/copy_rules.h.
   bool needs_retry = false;
 
   bool IsLostAtFailure() const { return needs_retry && delivery_time == kNever; }

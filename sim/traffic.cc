@@ -57,6 +57,7 @@ void Traffic::CloseFlow(const Flow& flow, Side side) {
 
 void Traffic::ResetFlow(const Flow& flow, Side side) {
   SendSegment(flow, side, tcp::kRst);
+  GetTcpEndpoint(flow, side).has_sent_reset = true;
   GetTcpEndpoint(flow, side).socket_end_time = world_.now();
   AbandonFlow(flow);
 }
@@ -76,16 +77,18 @@ void Traffic::LoseFlows(Ipv4Prefix prefix) {
 }
 
 void Traffic::RecordStrandedPacket(PacketId id, Time replica_start_time) {
-  // The buddy learns of a commit within a heartbeat interval or two.
-  constexpr Duration kSessionStartDuration = Duration(fastpath::kCopyCommitMarginNs) + 30ms;
+  // The buddy learns of a commit within a heartbeat interval or two, and its clock may be slow.
+  const Duration session_start_duration =
+      Duration(fastpath::GetCopyCommitMarginNs(max_packet_age_.count())) * 102 / 100 + 30ms;
   SentPacket& packet = packets_[id];
   const Flow& flow = *packet.flow;
   const bool is_replica_new = replica_start_time <= packet.send_time &&
-                              packet.send_time - kSessionStartDuration < replica_start_time;
+                              packet.send_time - session_start_duration < replica_start_time;
   const bool is_session_new = flow.key.protocol == Protocol::kTcp ||
                               packet.send_time >= packet.flow_end_time || is_replica_new ||
-                              packet.send_time - kSessionStartDuration < flow.admission_time;
-  packet.needs_retry |= packet.is_first_data || (packet.can_open_session && is_session_new);
+                              packet.send_time - session_start_duration < flow.admission_time;
+  packet.needs_retry |=
+      packet.is_first_data || (packet.can_open_session && is_session_new && !packet.is_answered);
 }
 
 int Traffic::CountPacketsLostAtFailures() const {
@@ -115,6 +118,7 @@ uint32_t Traffic::GetAck(TcpEndpoint& endpoint) const {
 void Traffic::SendSegment(const Flow& flow, Side side, uint8_t tcp_flags, size_t payload_size) {
   if (side == Side::kServer && connections_[flow.index].is_server_silent) return;
   TcpEndpoint& endpoint = GetTcpEndpoint(flow, side);
+  if (endpoint.has_sent_reset) return;
   packet::PacketSpec spec{.tcp_flags = tcp_flags, .sequence = endpoint.next_sequence};
   if (tcp_flags == tcp::kSyn) spec.sequence = endpoint.initial_sequence;
   if (tcp_flags == tcp::kFin) --spec.sequence;
@@ -148,6 +152,7 @@ void Traffic::TransmitPacket(const Flow& flow, Side side, packet::PacketSpec spe
   const bool is_first_data = !is_opening && side == Side::kVm &&
                              (payload_size > 0 || (spec.tcp_flags & tcp::kFin) != 0) &&
                              spec.sequence - GetTcpEndpoint(flow, side).initial_sequence <= 4;
+  flows_[flow.index].has_expired |= flow.public_endpoint && !flow.IsLive(world_.now());
   packets_.push_back({.id = id,
                       .flow = &flow,
                       .sender = side,
@@ -155,6 +160,7 @@ void Traffic::TransmitPacket(const Flow& flow, Side side, packet::PacketSpec spe
                       .payload_size = static_cast<uint16_t>(spec.payload.size()),
                       .can_open_session = side == Side::kVm && is_opening,
                       .is_first_data = is_first_data,
+                      .is_answered = flow.is_answered && !flow.has_expired,
                       .send_time = world_.now(),
                       .flow_end_time = flow.GetEndTime()});
   ++flows_[flow.index].undelivered_count;

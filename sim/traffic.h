@@ -52,7 +52,7 @@ class Traffic {
         checker_(checker),
         timeouts_(settings.timeouts),
         time_wait_duration_(settings.timeouts.tcp_opening),
-        notice_delay_(std::max(settings.timeouts.tcp_closed, max_packet_age)) {}
+        max_packet_age_(max_packet_age) {}
 
   // Sends the flow's first packet. The reference stays valid and shows later observations.
   const Flow& OpenFlow(const FlowSpec& spec);
@@ -74,7 +74,7 @@ class Traffic {
   const std::deque<Flow>& flows() const { return flows_; }
   const std::deque<SentPacket>& packets() const { return packets_; }
   // The TCP flows whose VM has closed its socket and whose RST or last ACK has passed the gateway,
-  // and abandoned connects. Leaves out those for which IsTupleReused() or `has_syn_after_notice`.
+  // and abandoned connects. Leaves out those for which IsTupleReused().
   std::vector<const Flow*> ListDeadFlows() const;
   bool IsTupleReused(const Flow& flow) const;
   // Returns those that arrived since the last call.
@@ -112,6 +112,7 @@ class Traffic {
     std::optional<uint32_t> expected_sequence;  // Empty before the peer's SYN.
     std::vector<Gap> gaps;                      // In the order of their sequence numbers.
     bool has_sent_fin = false;
+    bool has_sent_reset = false;
     bool has_received_fin = false;
     Time socket_end_time = kNever;  // In the future during TIME-WAIT.
   };
@@ -120,8 +121,6 @@ class Traffic {
     bool is_server_silent = false;
     bool answers_fin = false;
     bool is_dead = false;
-    // A SYN was in transit for longer than `notice_delay_`, and may have opened another session.
-    bool has_syn_after_notice = false;
   };
   struct Loss {
     Ipv4Prefix prefix;
@@ -149,7 +148,7 @@ class Traffic {
   SafetyChecker& checker_;
   nat::IdleTimeouts timeouts_;
   Duration time_wait_duration_;
-  Duration notice_delay_;  // The least time from a close to its notice.
+  Duration max_packet_age_;
   std::function<void(const Flow&)> admission_handler_;
 
   std::deque<Flow> flows_;

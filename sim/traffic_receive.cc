@@ -106,6 +106,8 @@ void Traffic::ObserveAtVm(const SentPacket& sent) {
   Flow& flow = flows_[sent.flow->index];
   if (flow.public_endpoint != sent.destination) return;
   flow.is_established = true;
+  flow.is_answered = flow.key.protocol == Protocol::kIcmp ||
+                     (flow.key.protocol == Protocol::kUdp && flow.key.remote.port != kDnsPort);
   RefreshFlow(flow, sent);
 }
 

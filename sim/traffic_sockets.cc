@@ -28,7 +28,7 @@ std::vector<const Flow*> Traffic::ListDeadFlows() const {
   std::vector<const Flow*> dead_flows;
   for (const Flow& flow : flows_) {
     const Connection& connection = connections_[flow.index];
-    if (connection.is_dead && !connection.has_syn_after_notice && !IsTupleReused(flow)) {
+    if (connection.is_dead && !IsTupleReused(flow)) {
       dead_flows.push_back(&flow);
     }
   }
@@ -74,10 +74,6 @@ void Traffic::UpdateSocket(const SentPacket& sent, const packet::PacketView& seg
   const Side receiver = sent.sender == Side::kVm ? Side::kServer : Side::kVm;
   Connection& connection = connections_[flow.index];
   TcpEndpoint& endpoint = GetTcpEndpoint(flow, receiver);
-  if (sent.can_open_session && connection.is_dead && now - sent.send_time > notice_delay_) {
-    connection.has_syn_after_notice = true;
-    ++world_.counters()["syns_after_notices"];
-  }
   if (segment.HasTcpFlag(tcp::kRst)) {
     if (segment.GetTcpSequence() == endpoint.expected_sequence) {
       endpoint.socket_end_time = std::min(endpoint.socket_end_time, now);

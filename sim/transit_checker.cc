@@ -1,6 +1,5 @@
 #include "sim/transit_checker.h"
 
-#include "fastpath/copy_rules.h"
 #include "sim/frames.h"
 #include "tunnel/datagram.h"
 
@@ -29,11 +28,7 @@ void TransitChecker::RecordDatagram(Node node, MutableBytes datagram, Duration d
   const bool is_duplicate =
       !arrived_datagrams_.insert(ToString(node).append(AsStringView(datagram))).second;
   entry->second.arrival_count += is_duplicate;
-  const bool is_late_copy = tunnel::ReadHeader<tunnel::HopHeader>(datagram).value().IsCopy() &&
-                            packet::ParsePacket(packet).kind != packet::PacketKind::kTcp &&
-                            entry->second.network_delay > Duration(fastpath::kCopyCommitMarginNs) &&
-                            !std::exchange(entry->second.has_late_copy, true);
-  if (is_duplicate || delay > max_age_ || is_late_copy) duplicated_ids_.push_back(*id);
+  if (is_duplicate || delay > max_age_) duplicated_ids_.push_back(*id);
 }
 
 void TransitChecker::CheckDeparture(Bytes packet) {

@@ -32,8 +32,7 @@ class TransitChecker {
   // The most times that any packet has left the gateway.
   int GetMaxDepartureCount() const { return max_departure_count_; }
   // Has one element for each such duplicate, and for each datagram that the network has delayed for
-  // so long that it looks like a new packet. For the copy of a UDP packet or ping, that takes only
-  // fastpath::kCopyCommitMarginNs.
+  // so long that it looks like a new packet.
   const std::vector<PacketId>& duplicated_ids() const { return duplicated_ids_; }
 
  private:
@@ -42,7 +41,6 @@ class TransitChecker {
     Duration network_delay{};
     int arrival_count = 0;  // A test may send one packet repeatedly.
     int departure_count = 0;
-    bool has_late_copy = false;
   };
 
   World& world_;

@@ -1,7 +1,5 @@
 // Hosts' close notices on their way to a session, and their effect on tenants' caps.
 
-#include <gtest/gtest-spi.h>
-
 #include "sim/scenarios/ownership_scenario.h"
 #include "sim/scenarios/raw_flow.h"
 
@@ -140,14 +138,9 @@ TEST(CloseNoticeTest, ReplyInTransitAtTheTimeoutKeepsItsSession) {
   EXPECT_TRUE(flow.IsTranslated(Side::kServer, message));
 }
 
-// The network holds a SYN until `delay` after the reset of the connection that its retransmission
-// has opened.
-size_t CountSessionsAfterLateSyn(Duration delay, bool has_crash) {
-  Options options;
-  options.shard.slice.nat.timeouts.tcp_closed = 300ms;
-  OwnershipScenario sim(options);
-  bool is_first = true;
-  const auto is_first_packet = [&](const Message& message) {
+// Returns the rule that holds the first SYN of a connection, which its retransmission has opened.
+Network::RuleId HoldSynOfAResetConnection(OwnershipScenario& sim) {
+  const auto is_first_packet = [is_first = true](const Message& message) mutable {
     return ContainsFrame(message.datagram, FrameType::kOutbound) && std::exchange(is_first, false);
   };
   const auto rule = sim.network().HoldMessages({.from = {kAllHosts}, .filter = is_first_packet});
@@ -155,6 +148,15 @@ size_t CountSessionsAfterLateSyn(Duration delay, bool has_crash) {
   sim.traffic().SendPacket(flow, Side::kVm);
   EXPECT_TRUE(sim.RunUntil([&] { return flow.is_established; }, 100ms));
   sim.traffic().ResetFlow(flow, Side::kVm);
+  return rule;
+}
+
+// The network holds that SYN until `delay` after the reset.
+size_t CountSessionsAfterLateSyn(Duration delay, bool has_crash) {
+  Options options;
+  options.shard.slice.nat.timeouts.tcp_closed = 300ms;
+  OwnershipScenario sim(options);
+  const auto rule = HoldSynOfAResetConnection(sim);
   sim.RunFor(delay - 100ms);
   // No message of the VM tells the next owner that the SYN is old.
   const auto messages = sim.network().DropMessages(SelectMessages(tunnel::MessageType::kHello));
@@ -170,9 +172,22 @@ size_t CountSessionsAfterLateSyn(Duration delay, bool has_crash) {
 TEST(CloseNoticeTest, SynThatArrivesAfterItsNoticeLeavesNoSession) {
   EXPECT_EQ(CountSessionsAfterLateSyn(800ms, /*has_crash=*/true), 0);
   EXPECT_EQ(CountSessionsAfterLateSyn(1500ms, /*has_crash=*/false), 0);
-  // A known issue: the shard does not remember the notice, and no host knows the new session.
-  const size_t session_count = CountSessionsAfterLateSyn(1500ms, /*has_crash=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(session_count, 0), "session_count");
+  EXPECT_EQ(CountSessionsAfterLateSyn(1500ms, /*has_crash=*/true), 0);
+}
+
+TEST(CloseNoticeTest, SynThatArrivesAfterItsNoticeLeavesNoSessionOnARestartedOwner) {
+  OwnershipScenario sim;
+  const auto rule = HoldSynOfAResetConnection(sim);
+  sim.RunFor(kClosedTimeout + 1s);
+  ASSERT_EQ(CountAllSessions(sim), 0);
+  sim.network().DropMessages(SelectMessages(tunnel::MessageType::kHello));
+  sim.cluster().CrashNode(kShardA);
+  sim.cluster().StartNode(kShardA);
+  sim.RunFor(1s);
+  ASSERT_TRUE(sim.WaitForFailback(20s));
+  sim.network().RemoveRule(rule);
+  sim.RunFor(100ms);
+  EXPECT_EQ(CountAllSessions(sim), 0);
 }
 
 TEST(CloseNoticeTest, LateNoticeEndsNoLaterConnectionOrQuery) {

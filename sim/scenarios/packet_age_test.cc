@@ -53,7 +53,8 @@ TEST(PacketAgeTest, CrashThatNodesDetectAtDifferentTimesLosesNoCopy) {
   for (const bool is_buddy_late : {false, true}) {
     OwnershipScenario sim;
     for (int count = 0; count < 16; ++count) {
-      sim.ConnectFlow(sim.MakeFlowSpec(packet::Protocol::kUdp, count % 2));
+      const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec(packet::Protocol::kUdp, count % 2));
+      sim.traffic().SendPacket(flow, Side::kServer);  // A new flow needs a reply for its copies.
     }
     std::vector late_nodes{Node::Router(1)};
     if (is_buddy_late) late_nodes.push_back(kShardB);

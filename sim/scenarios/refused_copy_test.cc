@@ -1,8 +1,6 @@
 // No packet counts as refused if a copy of it reaches the server (P4). Each test makes a router or
 // a buddy replay first packets that have also arrived, and would give the two different results.
 
-#include <gtest/gtest-spi.h>
-
 #include "sim/delivery_checker.h"
 #include "sim/scenarios/ownership_scenario.h"
 #include "tunnel/datagram.h"
@@ -162,10 +160,23 @@ bool IsRefusedDatagramDelivered(Duration copy_delay) {
 }
 
 TEST(RefusedCopyTest, CopyThatTheNetworkDelaysUsesNoLaterSession) {
-  EXPECT_FALSE(IsRefusedDatagramDelivered(/*copy_delay=*/45ms));
-  // A known issue: a copy's age omits its time on the network.
-  const bool is_delivered = IsRefusedDatagramDelivered(/*copy_delay=*/200ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_delivered), "is_delivered");
+  for (const Duration copy_delay : {45ms, 200ms, 895ms}) {
+    EXPECT_FALSE(IsRefusedDatagramDelivered(copy_delay));
+  }
+}
+
+TEST(RefusedCopyTest, CrashLosesNoDatagramOfAFlowThatHasJustBeenAnswered) {
+  for (const Protocol protocol : {Protocol::kUdp, Protocol::kIcmp}) {
+    OwnershipScenario sim;
+    const Flow& flow = sim.traffic().OpenFlow(sim.MakeFlowSpec(protocol));
+    ASSERT_TRUE(sim.RunUntil([&] { return flow.is_established; }, 5ms, 100us));
+    sim.traffic().SendPacket(flow, Side::kServer);
+    ASSERT_TRUE(sim.RunUntil([&] { return flow.vm_receive_count == 1; }, 5ms, 100us));
+    sim.cluster().CrashNode(kShardA);
+    sim.traffic().SendPacket(flow, Side::kVm);
+    sim.RunFor(1s);
+    EXPECT_EQ(flow.server_receive_count, 2);
+  }
 }
 
 // D gets the session in its snapshot, and its acks commit it too late for the original. Its lease

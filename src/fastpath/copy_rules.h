@@ -11,12 +11,9 @@
 
 #include "packet/ip_header.h"
 #include "packet/rewrite.h"
+#include "tunnel/packet_marks.h"
 
 namespace shardnat::fastpath {
-
-// Covers a copy's time on the network, which its age omits, and the drift of the clocks that
-// measured that age.
-inline constexpr uint64_t kCopyCommitMarginNs = 50'000'000;
 
 // A session's commit time before this replica knows of the commit.
 inline constexpr uint64_t kUnknownCommitTime = UINT64_MAX;
@@ -26,11 +23,40 @@ constexpr bool CanTranslateSegmentCopy(uint8_t tcp_flags) {
   return (tcp_flags & (packet::tcp::kSyn | packet::tcp::kAck)) != packet::tcp::kSyn;
 }
 
-// Whether a copy of a UDP datagram or a ping, whose age began at `origin_time_ns`, may use a
-// session that this replica has known to be committed since `commit_time_ns`. If the session is
-// younger, the original may have been refused before a later packet opened it.
-constexpr bool CanTranslateDatagramCopy(uint64_t origin_time_ns, uint64_t commit_time_ns) {
-  return commit_time_ns < origin_time_ns && origin_time_ns - commit_time_ns >= kCopyCommitMarginNs;
+// The number that a session gets from the packet that opens it. The host's mark on an answered
+// datagram then refers to an earlier session, which a number records.
+constexpr tunnel::ConnectionNumber GetSessionNumber(const tunnel::PacketMarks& marks) {
+  return marks.is_answered && !marks.connection_number.IsSet()
+             ? tunnel::ConnectionNumber::Make(/*move_counter=*/0, /*counter=*/1)
+             : marks.connection_number;
+}
+
+// A UDP packet or ping from a VM.
+struct DatagramOrigin {
+  uint64_t origin_time_ns = 0;  // When its age began. An age omits the time on the network.
+  bool is_answered = false;     // See tunnel::PacketMarks.
+};
+
+// What this replica knows about the session of that packet.
+struct SessionStart {
+  uint64_t commit_time_ns = kUnknownCommitTime;  // When it learned of the commit.
+  bool has_number = false;                       // See GetSessionNumber().
+};
+
+// Covers a copy's time on the network, and the drift of the clocks that measured its age.
+constexpr uint64_t GetCopyCommitMarginNs(uint64_t max_packet_age_ns) {
+  return max_packet_age_ns + max_packet_age_ns / 20;
+}
+
+// Whether a copy of `datagram` may use `session`. If the session may be younger than the datagram,
+// the original may have been refused before a later packet opened it. A reply through this very
+// session proves that it is older, without any clock.
+constexpr bool CanTranslateDatagramCopy(DatagramOrigin datagram, SessionStart session,
+                                        uint64_t max_packet_age_ns) {
+  if (datagram.is_answered && !session.has_number) return true;
+  return session.commit_time_ns < datagram.origin_time_ns &&
+         datagram.origin_time_ns - session.commit_time_ns >=
+             GetCopyCommitMarginNs(max_packet_age_ns);
 }
 
 // For a copy of a connection's first data. A server with SYN cookies would accept a connection that

@@ -109,7 +109,7 @@ class Translator {
         !tunnel::IsPacketAuthentic(match_.location.key, header, ip_header, end)) {
       return Counter::kUnauthenticDatagram;
     }
-    if (IsUnusableCopy(ip_header, end)) return Counter::kUnusableCopy;
+    if (IsUnusableCopy(header, ip_header, end)) return Counter::kUnusableCopy;
     if (!is_known_sender) {
       return IsFirstPacket(ip_header, end, header.stamp.map_version)
                  ? TakeCredit(tenant)
@@ -173,7 +173,8 @@ class Translator {
   }
 
   // The worker applies the same rules to the outbound packets that it gets.
-  bool IsUnusableCopy(const uint8_t* ip_header, const uint8_t* end) const {
+  bool IsUnusableCopy(const tunnel::AttachedHeader& header, const uint8_t* ip_header,
+                      const uint8_t* end) const {
     if (!verdict_.hop.IsCopy() || packet_.shape != PacketShape::kTranslatable) return false;
     if (packet_.protocol == Protocol::kTcp) {
       const uint8_t* flags = ip_header + kTransportOffset + packet::tcp::kFlagsOffset;
@@ -181,8 +182,10 @@ class Translator {
     }
     const uint64_t age_ns = std::min(uint64_t{verdict_.hop.age_us} * 1000, now_ns_);
     return match_.session != nullptr &&
-           !CanTranslateDatagramCopy(now_ns_ - age_ns,
-                                     tunnel::LoadShared(match_.session->commit_time_ns));
+           !CanTranslateDatagramCopy({now_ns_ - age_ns, header.GetMarks().is_answered},
+                                     {tunnel::LoadShared(match_.session->commit_time_ns),
+                                      tunnel::LoadShared(match_.session->number_fingerprint) != 0},
+                                     shard_.settings.max_packet_age_ns);
   }
 
   // The owner commits a higher number first, or a late notice could end the packet's connection.

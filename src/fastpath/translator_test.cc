@@ -482,7 +482,8 @@ TEST_F(TranslatorTest, DatagramCopyNeedsACommitThatPrecedesItByTheMargin) {
   EXPECT_EQ(Process(copy).outcome, Counter::kPassedToWorker);  // Another slice may have the flow.
   const SessionIndex index = *worker_.AddSession(flow);
   EXPECT_EQ(Process(copy).outcome, Counter::kUnusableCopy);
-  const uint64_t last_time_ns = ToNanoseconds(now_ - kAgeUs * 1us) - kCopyCommitMarginNs;
+  const uint64_t last_time_ns =
+      ToNanoseconds(now_ - kAgeUs * 1us) - GetCopyCommitMarginNs(config_.max_packet_age / 1ns);
   worker_.sessions.SetCommitTime(index, last_time_ns + 1);
   EXPECT_EQ(Process(copy).outcome, Counter::kUnusableCopy);
   worker_.sessions.SetCommitTime(index, last_time_ns);

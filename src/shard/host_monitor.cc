@@ -66,7 +66,9 @@ void HostMonitor::HandleEcho(Time now, Endpoint endpoint, std::optional<ShardId>
   if (relay) ++host.candidate_echo_count;
   const bool has_path_failed = host.unanswered_count > kSearchThreshold ||
                                host.candidate_echo_count >= kMinCandidateEchoCount;
-  const bool is_better_path = relay ? has_path_failed || (is_lossy && !host.relay) : !is_lossy;
+  // Without a current loss, the direct path may have recovered since the previous probe.
+  const bool is_losing = is_lossy && !host.relay && !host.has_direct_echo;
+  const bool is_better_path = relay ? has_path_failed || is_losing : !is_lossy;
   if (relay != host.relay && !is_better_path) return ScheduleProbe(endpoint, host);
   host.sent_probe_count = host.candidate_echo_count = 0;
   SetUnansweredCount(host, 0);

@@ -130,6 +130,17 @@ TEST_F(HostMonitorTest, EchoesThatSaturatedWorkerLosesKeepNoPathLossy) {
   EXPECT_EQ(GetRelay(0), std::nullopt);
 }
 
+TEST_F(HostMonitorTest, PathThatHasRecoveredSinceItsLastLossStartsNoRelay) {
+  int direct_count = 0;
+  is_answered_ = [&](uint32_t, VmId, Relay relay) {
+    return relay || ++direct_count > 7 || direct_count % 2 == 0;
+  };
+  for (int index = 0; index < 20; ++index) {
+    RunFor(100ms, {MakeAttachment(0)});
+    ASSERT_EQ(GetRelay(0), std::nullopt);
+  }
+}
+
 TEST_F(HostMonitorTest, RepeatedSaturationStartsNoRelay) {
   for (int index = 0; index < 20; ++index) {
     const bool is_saturated = index % 2 == 0;

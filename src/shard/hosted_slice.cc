@@ -111,6 +111,21 @@ void HostedSlice::SendMessage(SliceId destination, tunnel::Topic topic, Bytes me
       {Kind::kMessage, {.slice = destination}, message, {replica_.GetRecord().id, topic}});
 }
 
+bool HostedSlice::TryDropStalePacket(const slice::PacketHeader& header) {
+  const Duration min_age = context_.data_path.vms().GetMinAge(
+      context_.now, header.vm, header.marks.connection_number.move_counter, header.host_send_time);
+  if (min_age <= GetMaxPacketAge() && !header.history.IsExpired(context_.now, GetMaxPacketAge())) {
+    return false;
+  }
+  context_.drops.Add(ShardDrop::kStalePacket);
+  return true;
+}
+
+std::vector<VmId> HostedSlice::ListRecentlyHeardVms() const {
+  constexpr Duration kMaxSegmentLifetime = 120s;  // RFC 9293 section 3.4.2.
+  return context_.data_path.vms().ListVmsHeardSince(context_.now - kMaxSegmentLifetime);
+}
+
 std::optional<tunnel::AttachmentMessage> HostedSlice::FindVmLocation(VmId vm) const {
   return context_.data_path.vms().ExportLocation(vm);
 }

@@ -63,6 +63,9 @@ class HostedSlice final : private slice::SliceOutput {
   void SendRedirect(const tunnel::Redirect& redirect) override;
   void SendLookup(const slice::PacketHeader& header, Bytes packet) override;
   void SendMessage(SliceId destination, tunnel::Topic topic, Bytes message) override;
+  Duration GetMaxPacketAge() const override { return context_.config.link.max_packet_age; }
+  bool TryDropStalePacket(const slice::PacketHeader& header) override;
+  std::vector<VmId> ListRecentlyHeardVms() const override;
   std::optional<tunnel::AttachmentMessage> FindVmLocation(VmId vm) const override;
   void AdoptVmLocation(const tunnel::AttachmentMessage& location) override;
   void SendCloseAcks(VmId vm, Bytes notices) override;

@@ -80,7 +80,8 @@ std::optional<SliceInput> PacketInput::DecodeOutbound(Time arrival_time, Bytes d
                      .map_version = header->stamp.map_version,
                      .slice = header->hop.slice,
                      .history = history,
-                     .marks = header->GetMarks()},
+                     .marks = header->GetMarks(),
+                     .host_send_time = header->stamp.send_time},
                     packet};
 }
 
@@ -142,11 +143,12 @@ std::optional<SliceInput> PacketInput::DecodeLookup(const tunnel::SliceMessageHe
   if (filter_.IsBlocked(ipv4::GetDestinationAddress(lookup->packet))) {
     return Drop(ShardDrop::kBlockedDestination);
   }
-  return SliceInput{Kind::kOutboundPacket,
-                    {lookup->header.vm, lookup->header.tenant, lookup->header.map_version,
-                     header.hop.slice, lookup->route, lookup->route_length, header.lookup_flags,
-                     header.hop_count, history, lookup->marks, header.is_split != 0},
-                    lookup->packet};
+  return SliceInput{
+      Kind::kOutboundPacket,
+      {lookup->header.vm, lookup->header.tenant, lookup->header.map_version, header.hop.slice,
+       lookup->route, lookup->route_length, header.lookup_flags, header.hop_count, history,
+       lookup->marks, header.is_split != 0, /*has_credit=*/false, lookup->host_send_time},
+      lookup->packet};
 }
 
 std::optional<SliceInput> PacketInput::AnswerHostMessage(Time now, Bytes datagram,
@@ -177,9 +179,9 @@ std::optional<SliceInput> PacketInput::AnswerHostMessage(Time now, Bytes datagra
     if (message.size() > tunnel::kMaxCloseNoticeCount * sizeof(tunnel::CloseNotice)) {
       return Drop(ShardDrop::kMalformedDatagram);
     }
-    slice_message_ = ConcatenateBytes(
-        wire::EncodeRecord(tunnel::AttachmentMessage{sender->attachment, sender->inside_address}),
-        message);
+    const tunnel::AttachmentMessage location{sender->attachment, sender->inside_address,
+                                             header->stamp.send_time};
+    slice_message_ = ConcatenateBytes(wire::EncodeRecord(location), message);
     return SliceInput{Kind::kMessage,
                       {.slice = header->hop.slice, .history = history},
                       slice_message_,

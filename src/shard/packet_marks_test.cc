@@ -45,7 +45,8 @@ class PacketMarksTest : public testing::Test {
 };
 
 TEST_F(PacketMarksTest, MarksReachTheFirstSliceAndTheNext) {
-  for (const PacketMarks& marks : {PacketMarks(), numbered_, PacketMarks{.is_first_data = true}}) {
+  for (const PacketMarks& marks : {PacketMarks(), numbered_, PacketMarks{.is_first_data = true},
+                                   PacketMarks{.is_answered = true}}) {
     tunnel::AttachedHeader header{.hop = {.slice = SliceId{0}}, .attachment = flow_.attachment};
     header.SetMarks(marks);
     Buffer datagram;

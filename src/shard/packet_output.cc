@@ -100,7 +100,8 @@ void PacketOutput::SendToSlice(Time now, const SliceInput& input, std::optional<
       tunnel::EncodeLookupPrefix({{packet.vm, packet.tenant, packet.map_version},
                                   packet.route,
                                   packet.route_length,
-                                  packet.marks},
+                                  packet.marks,
+                                  packet.host_send_time},
                                  header);
   // A connection number, a referral or a long route can leave less room than the tunnel's MTU.
   const size_t mtu =

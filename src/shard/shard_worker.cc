@@ -86,7 +86,8 @@ void ShardWorker::RedirectInput(const SliceInput& input) {
                        .slice = slices[hash % slices.size()].id,
                        .hop_count = static_cast<uint8_t>(header.hop_count + 1),
                        .history = header.history,
-                       .marks = header.marks};
+                       .marks = header.marks,
+                       .host_send_time = header.host_send_time};
   redirected.relay_count = 0;
   context_.data_path.output().SendToSlice(context_.now, redirected);
 }

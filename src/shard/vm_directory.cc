@@ -1,5 +1,7 @@
 #include "shard/vm_directory.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "tunnel/keys.h"
 
@@ -141,16 +143,27 @@ bool VmDirectory::Observe(const VmLocation& sender) {
 }
 
 std::optional<tunnel::AttachmentMessage> VmDirectory::ExportLocation(VmId vm) const {
-  if (const VmLocation location = Locate(vm); location != VmLocation())
-    return tunnel::AttachmentMessage{location.attachment, location.inside_address};
+  if (const VmLocation location = Locate(vm); location != VmLocation()) {
+    const auto entry = clocks_.find(vm);
+    const bool has_clock =
+        entry != clocks_.end() && entry->second.host == location.attachment.GetHostEndpoint();
+    return tunnel::AttachmentMessage{location.attachment, location.inside_address,
+                                     has_clock ? entry->second.clock.latest_send_time() : 0};
+  }
   const VmRecord* record = store::FindVmRecord(records_, vm);
   if (record == nullptr || !detaches_.IsDetached(vm)) return std::nullopt;
   return tunnel::AttachmentMessage{{.vm = vm, .move_counter = record->move_counter}};
 }
 
 void VmDirectory::ImportLocation(Time now, const tunnel::AttachmentMessage& location) {
-  if (location.attachment.GetHostEndpoint() != Endpoint()) return AdoptLocation(location);
   const VmId vm = location.attachment.vm;
+  if (const Endpoint host = location.attachment.GetHostEndpoint(); host != Endpoint()) {
+    AdoptLocation(location);
+    if (location.send_time != 0 && Locate(vm).attachment.GetHostEndpoint() == host) {
+      RecordAndGetMinAge(now, location.attachment, location.send_time);
+    }
+    return;
+  }
   const VmRecord* record = store::FindVmRecord(records_, vm);
   if (record != nullptr && record->is_detached && !observed_.contains(vm) &&
       record->move_counter == location.attachment.move_counter && !detaches_.IsDetached(vm)) {
@@ -168,10 +181,28 @@ void VmDirectory::AdoptLocation(const tunnel::AttachmentMessage& location) {
 
 Duration VmDirectory::RecordAndGetMinAge(Time arrival_time, const tunnel::AttachmentId& sender,
                                          tunnel::CoarseTime send_time) {
-  const HostClock first{sender.GetHostEndpoint(), {arrival_time, send_time}};
+  const HostClock first{sender.GetHostEndpoint(), sender.move_counter, {arrival_time, send_time}};
   HostClock& entry = clocks_.try_emplace(sender.vm, first).first->second;
   if (entry.host != first.host) entry = first;
+  entry.move_counter = std::max(entry.move_counter, sender.move_counter);
   return entry.clock.RecordAndGetMinAge(arrival_time, send_time);
+}
+
+Duration VmDirectory::GetMinAge(Time now, VmId vm, uint32_t move_counter,
+                                tunnel::CoarseTime send_time) const {
+  const auto entry = clocks_.find(vm);
+  if (send_time == 0 || entry == clocks_.end() || entry->second.move_counter != move_counter)
+    return 0s;
+  return entry->second.clock.GetMinAge(now, send_time);
+}
+
+std::vector<VmId> VmDirectory::ListVmsHeardSince(Time min_time) const {
+  std::vector<VmId> vms;
+  for (const auto& [vm, entry] : clocks_) {
+    if (entry.clock.GetAdvanceTime() >= min_time) vms.push_back(vm);
+  }
+  std::ranges::sort(vms);
+  return vms;
 }
 
 void VmDirectory::ForgetUnusedVms(absl::FunctionRef<bool(VmId)> may_have_sessions) {

@@ -43,7 +43,8 @@ class VmDirectory {
   // Takes the sender of an authentic datagram. Returns false if another attachment or a detach
   // supersedes it.
   bool Observe(const fastpath::VmLocation& sender);
-  // Returns what another replica's ImportLocation() needs. After a recent detach it has no host.
+  // Returns what another replica's ImportLocation() needs, with the host's latest send time. After
+  // a recent detach it has no host.
   std::optional<tunnel::AttachmentMessage> ExportLocation(VmId vm) const;
   void ImportLocation(Time now, const tunnel::AttachmentMessage& location);
   // Takes a location from another shard if it is newer than Locate(), even if its key is unknown.
@@ -51,6 +52,12 @@ class VmDirectory {
   // For a datagram of a `sender` that Observe() has accepted. See tunnel::PeerClock.
   Duration RecordAndGetMinAge(Time arrival_time, const tunnel::AttachmentId& sender,
                               tunnel::CoarseTime send_time);
+
+  // For a packet that has waited or has come from another shard. It is 0 if the VM has moved on, or
+  // if `send_time` is.
+  Duration GetMinAge(Time now, VmId vm, uint32_t move_counter, tunnel::CoarseTime send_time) const;
+  // The VMs whose hosts' clocks were seen to advance at `min_time` or later, in ascending order.
+  std::vector<VmId> ListVmsHeardSince(Time min_time) const;
 
   // Forgets each VM that has no record and has not been observed since the previous call, unless it
   // `may_have_sessions`. Does not call the handler.
@@ -63,6 +70,7 @@ class VmDirectory {
   };
   struct HostClock {
     Endpoint host;
+    uint32_t move_counter = 0;
     tunnel::PeerClock clock;
   };
 

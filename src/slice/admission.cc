@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "fastpath/copy_rules.h"
 #include "slice/overflow.h"
 
 namespace shardnat::slice {
@@ -67,6 +68,10 @@ bool Admission::IsAdmitted(const packet::FlowKey& flow) const {
 void Admission::AdmitPacket(Time now, const TransitPacket& packet) {
   SHARDNAT_CHECK(packet.CanOpenSession());
   const TenantId tenant = packet.header.tenant;
+  if (packet.header.marks.connection_number.IsSet() &&
+      context_.output.TryDropStalePacket(packet.header)) {
+    return;
+  }
   if (!packet.header.has_credit && !is_retrying_ &&
       !context_.output.TryTakeCredit(packet.GetFlow()))
     return;
@@ -98,7 +103,7 @@ void Admission::CreateSession(Time now, const TransitPacket& packet) {
     return;
   }
   if (nat::Session* ended_session = sessions_.FindByFlow(packet.GetFlow())) {
-    logger_.ReviveSession(now, *ended_session, packet.header.marks.connection_number);
+    logger_.ReviveSession(now, *ended_session, fastpath::GetSessionNumber(packet.header.marks));
     queues_.PushPacket(now, {WaitCause::kNumberCommit}, packet, log_.AppendBarrier());
     return quotas_.RecordNewSession(now, ended_session->tenant);
   }
@@ -119,8 +124,8 @@ void Admission::CreateSession(Time now, const TransitPacket& packet) {
 const nat::Session* Admission::BindPort(Time now, const TransitPacket& packet) {
   if (closure_.IsClosed()) return nullptr;
   return logger_
-      .Create(now, packet.GetFlow(), packet.header.vm, packet.header.marks.connection_number,
-              GetReferrer(packet),
+      .Create(now, packet.GetFlow(), packet.header.vm,
+              fastpath::GetSessionNumber(packet.header.marks), GetReferrer(packet),
               [&](Endpoint endpoint) { return closure_.IsWithheld(now, endpoint); })
       .session;
 }

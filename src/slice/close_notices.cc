@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "packet/special_address.h"
+#include "slice/vm_locations.h"
 #include "wire/records.h"
 
 namespace shardnat::slice {
@@ -43,6 +44,8 @@ bool CloseNotices::HandleMessage(Time now, Bytes message, LookupStarter start_lo
   context_.output.AdoptVmLocation(*sender);  // The buddy may have relayed the message.
 
   const VmId vm = sender->attachment.vm;
+  // The location has this message's send time, which shows that the flows' SYNs are stale.
+  if (CanApplyNotice()) LogVmLocation(context_.output, vm, log_);
   for (const CloseNotice& notice : notices) {
     const packet::FlowKey flow = GetFlow(*sender, notice);
     nat::Session* session = table_.sessions().FindByFlow(flow);
@@ -65,7 +68,7 @@ bool CloseNotices::HandleMessage(Time now, Bytes message, LookupStarter start_lo
 
 void CloseNotices::ApplyNotice(Time now, VmId vm, const CloseNotice& notice,
                                nat::Session* session) {
-  if (!log_.HasBuddy() || unacked_notices_.size() >= kMaxUnackedCloseNoticeCount) return;
+  if (!CanApplyNotice()) return;
   if (session != nullptr && session->vm == vm && !session->has_ended &&
       session->status != nat::SessionStatus::kDeleting &&
       session->connection_number <= notice.connection_number) {

@@ -43,6 +43,10 @@ class CloseNotices {
     size_t notice_count = 0;
   };
 
+  bool CanApplyNotice() const {
+    return log_.HasBuddy() && unacked_notices_.size() < kMaxUnackedCloseNoticeCount;
+  }
+
   SliceContext& context_;
   ReplicatedTable& table_;
   replication::Log& log_;

@@ -16,7 +16,7 @@ using replication::OwnershipCause;
 using ::testing::IsEmpty;
 using ::testing::SizeIs;
 
-constexpr Duration kMargin{fastpath::kCopyCommitMarginNs};
+constexpr Duration kMargin{fastpath::GetCopyCommitMarginNs(900ms / 1ns)};
 
 class CopyRulesTest : public testing::Test {
  protected:
@@ -85,11 +85,25 @@ TEST_F(CopyRulesTest, DatagramCopyPassesFromTheMarginAfterThisReplicaLearnedOfTh
   learner.InstallSnapshot(owner_);
   learner.StartOwning(OwnershipCause::kTakeover);
   const Time commit_time = learner.now;
-  learner.RunFor(500ms);
+  learner.RunFor(kMargin);
   learner.ReceiveFromVm(MakeDatagram(), MakeHeader(commit_time + kMargin - 1us));
   EXPECT_THAT(learner.egress, IsEmpty());
   learner.ReceiveFromVm(MakeDatagram(), MakeHeader(commit_time + kMargin));
   EXPECT_THAT(learner.egress, SizeIs(1));
+}
+
+TEST_F(CopyRulesTest, AnsweredDatagramsCopyNeedsNoMarginUnlessTheSessionHasBeenReopened) {
+  for (const bool is_reopened : {false, true}) {
+    ScriptedReplica owner(kSliceA);
+    owner.StartOwning();
+    PacketHeader header = MakeHeader(owner.now, /*is_copy=*/false);
+    header.marks.is_answered = is_reopened;
+    owner.ReceiveFromVm(MakeDatagram(), header);
+    owner.CommitLog();
+    header.history.is_copy = header.marks.is_answered = true;
+    owner.ReceiveFromVm(MakeDatagram(), header);
+    EXPECT_THAT(owner.egress, SizeIs(is_reopened ? 1 : 2));
+  }
 }
 
 TEST_F(CopyRulesTest, OnlyACopyOfFirstDataLosesItsPayloadAndFin) {
@@ -132,7 +146,7 @@ TEST_F(CopyRulesTest, PacketWithACopiedFragmentIsACopy) {
 TEST_F(CopyRulesTest, AnotherVmsCopyEndsNoSession) {
   owner_.ReceiveFromVm(MakeDatagram());
   owner_.CommitLog();
-  owner_.RunFor(1s);
+  owner_.RunFor(kMargin + 100ms);
   owner_.ReceiveFromVm(MakeDatagram(), MakeHeader(owner_.now, /*is_copy=*/true, VmId{2}));
   owner_.CommitLog();
   EXPECT_EQ(owner_.slice.GetSessionCount(), 1);
@@ -142,7 +156,7 @@ TEST_F(CopyRulesTest, AnotherVmsCopyEndsNoSession) {
 TEST_F(CopyRulesTest, CopyFollowsOnePassOfALookup) {
   owner_.ReceiveFromVm(MakeDatagram());
   owner_.CommitLog();
-  owner_.RunFor(1s);
+  owner_.RunFor(kMargin + 100ms);
   ScriptedReplica home(kSliceB);
   home.StartOwning();
   home.slice.SetMap(MakeUniformMap(2, kSliceB, {kSliceA}));

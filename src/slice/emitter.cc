@@ -1,14 +1,14 @@
 #include "slice/emitter.h"
 
-#include "fastpath/copy_rules.h"
 #include "packet/fragmenter.h"
 #include "slice/lookup.h"
 
 namespace shardnat::slice {
 namespace {
 
-uint64_t GetOriginTimeNs(const TransitPacket& packet) {
-  return fastpath::ToNanoseconds(std::max(packet.header.history.first_arrival_time, Time()));
+fastpath::DatagramOrigin GetOrigin(const TransitPacket& packet) {
+  return {fastpath::ToNanoseconds(std::max(packet.header.history.first_arrival_time, Time())),
+          packet.header.marks.is_answered};
 }
 
 }  // namespace
@@ -46,8 +46,9 @@ void Emitter::TranslateInbound(const TransitPacket& packet, const nat::Session& 
   context_.activity.Add(Activity::kInboundTranslated);
 }
 
-uint64_t Emitter::GetCommitTimeNs(const nat::Session& session) const {
-  return table_.fast_table().GetCommitTimeNs(table_.sessions().GetId(session));
+fastpath::SessionStart Emitter::GetStart(const nat::Session& session) const {
+  return {table_.fast_table().GetCommitTimeNs(table_.sessions().GetId(session)),
+          session.connection_number.IsSet()};
 }
 
 bool Emitter::TryDropCopy(const TransitPacket& packet, const nat::Session* session) {
@@ -57,7 +58,8 @@ bool Emitter::TryDropCopy(const TransitPacket& packet, const nat::Session* sessi
       packet.view.kind != packet::PacketKind::kTcp &&
       (session == nullptr ||
        (session->HasCommittedNumber(packet.header.marks.connection_number) &&
-        fastpath::CanTranslateDatagramCopy(GetOriginTimeNs(packet), GetCommitTimeNs(*session))));
+        fastpath::CanTranslateDatagramCopy(GetOrigin(packet), GetStart(*session),
+                                           context_.output.GetMaxPacketAge().count())));
   context_.drops.Add(Drop::kUnusableCopy, !is_usable);
   return !is_usable;
 }
@@ -65,9 +67,10 @@ bool Emitter::TryDropCopy(const TransitPacket& packet, const nat::Session* sessi
 bool Emitter::IsFirstPacket(const TransitPacket& packet) const {
   if (!packet.CanOpenSession()) return false;
   if (packet.view.IsInitialSyn()) return true;
+  if (packet.header.marks.is_answered) return false;  // Its session may be on another slice.
   const nat::Session* session = table_.sessions().FindByFlow(packet.GetFlow());
   return session == nullptr || session->vm != packet.header.vm ||
-         GetCommitTimeNs(*session) >= GetOriginTimeNs(packet);
+         GetStart(*session).commit_time_ns >= GetOrigin(packet).origin_time_ns;
 }
 
 void Emitter::AbandonPacket(const TransitPacket& packet, Refusal refusal, Drop drop) {
@@ -86,7 +89,8 @@ void Emitter::ReturnPacket(const TransitPacket& packet) {
                             .tenant = packet.header.tenant,
                             .slice = context_.id,
                             .history = packet.header.history,
-                            .marks = packet.header.marks};
+                            .marks = packet.header.marks,
+                            .host_send_time = packet.header.host_send_time};
   packet::ForEachFragment(packet.view, GetMtu(), [&](Bytes bytes) {
     context_.output.ReturnPacket(packet.direction, header, bytes);
   });

@@ -2,6 +2,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "base/rate_limiter.h"
+#include "fastpath/copy_rules.h"
 #include "nat/session.h"
 #include "packet/responses.h"
 #include "slice/replicated_table.h"
@@ -22,8 +23,9 @@ class Emitter final : public nat::VmProber {
   // Counts a drop and returns true if the outbound `packet` is a copy that must not use `session`,
   // which is that of its flow or null. See fastpath/copy_rules.h.
   bool TryDropCopy(const TransitPacket& packet, const nat::Session* session);
-  // Whether the loss of `packet` refuses a flow: it could open a session, and is no datagram of a
-  // session that is older than itself. No copy of such a packet is translated.
+  // Whether the loss of `packet` refuses a flow: it could open a session, and is no datagram of an
+  // answered flow or of a session that is older than itself. No copy of such a packet is
+  // translated.
   bool IsFirstPacket(const TransitPacket& packet) const;
   // Counts `packet` as `refusal` if IsFirstPacket(), and otherwise as `drop`.
   void AbandonPacket(const TransitPacket& packet, Refusal refusal, Drop drop);
@@ -42,7 +44,7 @@ class Emitter final : public nat::VmProber {
   void SendIcmpError(Time now, const TransitPacket& cause, packet::IcmpError error);
   // Sends `response`, which may be empty, back to the sender of `cause`, unless that is a copy.
   void SendResponse(Time now, const TransitPacket& cause, Bytes response, Activity activity);
-  uint64_t GetCommitTimeNs(const nat::Session& session) const;
+  fastpath::SessionStart GetStart(const nat::Session& session) const;
   size_t GetMtu() const { return context_.settings.nat.tunnel_mtu; }
 
   SliceContext& context_;

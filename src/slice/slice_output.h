@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/time.h"
@@ -23,6 +24,12 @@ class SliceOutput {
   // See store::MayHaveLostFlows(). A closure lasts only while this is true.
   virtual bool MayHaveLostFlows() const { return true; }
 
+  // The bound on a packet's time in the gateway, and on its time on the network.
+  virtual Duration GetMaxPacketAge() const { return 900ms; }
+  // For a packet with a connection number. If it has exceeded that age, also by its host's clock,
+  // its connection's close notice may have passed it. Counts a drop if it returns true.
+  virtual bool TryDropStalePacket(const PacketHeader& /*header*/) { return false; }
+
   // For a packet that opens `flow` and has no credit yet. Counts a refusal if it returns false.
   virtual bool TryTakeCredit(const packet::FlowKey& /*flow*/) { return true; }
 
@@ -41,6 +48,8 @@ class SliceOutput {
   virtual std::optional<tunnel::AttachmentMessage> FindVmLocation(VmId /*vm*/) const {
     return std::nullopt;
   }
+  // The VMs for which FindVmLocation() has a send time that a delayed packet may precede.
+  virtual std::vector<VmId> ListRecentlyHeardVms() const { return {}; }
   // Takes a location from another shard, in every role. May call Slice::HandleVmChange().
   virtual void AdoptVmLocation(const tunnel::AttachmentMessage& /*location*/) {}
   // `notices` are of type tunnel::CloseNotice.

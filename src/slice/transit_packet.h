@@ -23,6 +23,7 @@ struct PacketHeader {
   tunnel::PacketMarks marks{};
   bool is_split = false;    // The packet is a fragment only because it did not fit in a lookup.
   bool has_credit = false;  // From this worker's fast path. See fastpath::AdmissionCredits.
+  tunnel::CoarseTime host_send_time = 0;  // Only with a connection number.
 };
 
 // A valid, untranslated packet in writable memory.

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "slice/log_records.h"
-#include "slice/vm_locations.pb.h"
 #include "wire/records.h"
 
 namespace shardnat::slice {
@@ -13,15 +12,18 @@ using tunnel::AttachmentMessage;
 
 constexpr size_t kMaxVmsPerChunk = replication::kMaxRecordSize / sizeof(AttachmentMessage) - 1;
 
-proto::VmLocationRecord DescribeLocations(const SliceOutput& worker, std::span<const VmId> vms) {
-  proto::VmLocationRecord record;
+// A record is its type and an array of AttachmentMessage. Returns its size.
+size_t WriteLocations(const SliceOutput& worker, std::span<const VmId> vms, MutableBytes output) {
+  output.front() = kVmLocationRecordType;
+  size_t size = 1;
   for (const VmId vm : vms) {
     if (const std::optional<AttachmentMessage> location = worker.FindVmLocation(vm)) {
-      const Bytes bytes = wire::EncodeRecord(*location);
-      record.mutable_attachments()->append(bytes.begin(), bytes.end());
+      SHARDNAT_CHECK(size + sizeof(*location) <= output.size());
+      std::ranges::copy(wire::EncodeRecord(*location), &output[size]);
+      size += sizeof(*location);
     }
   }
-  return record;
+  return size;
 }
 
 class VmLocationReader : public replication::SnapshotReader {
@@ -33,9 +35,9 @@ class VmLocationReader : public replication::SnapshotReader {
 
   size_t ReadChunk(Time /*now*/, MutableBytes chunk) override {
     const size_t count = std::min(kMaxVmsPerChunk, unread_vms_.size());
-    const auto record = DescribeLocations(worker_, std::span(unread_vms_).last(count));
+    const size_t size = WriteLocations(worker_, std::span(unread_vms_).last(count), chunk);
     unread_vms_.resize(unread_vms_.size() - count);
-    return WriteRecord(kVmLocationRecordType, record, chunk);
+    return size;
   }
 
  private:
@@ -46,19 +48,23 @@ class VmLocationReader : public replication::SnapshotReader {
 }  // namespace
 
 replication::LogIndex LogVmLocation(const SliceOutput& worker, VmId vm, replication::Log& log) {
-  return LogRecord(kVmLocationRecordType, DescribeLocations(worker, {&vm, 1}), log);
+  std::array<uint8_t, 1 + sizeof(AttachmentMessage)> buffer;
+  return log.Append({buffer.data(), WriteLocations(worker, {&vm, 1}, buffer)});
 }
 
 std::unique_ptr<replication::SnapshotReader> StartVmLocationSnapshot(const SliceOutput& worker,
                                                                      std::vector<VmId> vms) {
+  std::ranges::copy(worker.ListRecentlyHeardVms(), std::back_inserter(vms));
+  std::ranges::sort(vms);
+  vms.erase(std::ranges::unique(vms).begin(), vms.end());
   return std::make_unique<VmLocationReader>(worker, std::move(vms));
 }
 
 absl::Status ApplyVmLocations(Bytes bytes, SliceOutput& worker) {
-  proto::VmLocationRecord record;
-  RETURN_IF_ERROR(ParseRecord(bytes, record));
-  for (const auto& location :
-       wire::DecodeRecords<AttachmentMessage>(AsBytes(record.attachments()))) {
+  if (bytes.size() % sizeof(AttachmentMessage) != 1) {
+    return MakeInvalidArgument("a record of VM locations has {} bytes", bytes.size());
+  }
+  for (const auto& location : wire::DecodeRecords<AttachmentMessage>(bytes.subspan(1))) {
     worker.AdoptVmLocation(location);
   }
   return absl::OkStatus();

@@ -1,7 +1,8 @@
 #pragma once
 
 // Replicates the location of each VM that has a session in a slice, so that every replica can
-// deliver replies without the store. The locations themselves are kept by the worker.
+// deliver replies without the store. A location includes the host's latest send time, so that a
+// later owner can tell a SYN that an acked close notice has passed. The worker keeps both.
 
 #include <memory>
 #include <vector>
@@ -12,7 +13,7 @@
 namespace shardnat::slice {
 
 replication::LogIndex LogVmLocation(const SliceOutput& worker, VmId vm, replication::Log& log);
-// `worker` must outlive the reader.
+// Covers `vms` and the worker's recently heard VMs. `worker` must outlive the reader.
 std::unique_ptr<replication::SnapshotReader> StartVmLocationSnapshot(const SliceOutput& worker,
                                                                      std::vector<VmId> vms);
 // `bytes` are a log record or a snapshot chunk of kVmLocationRecordType.

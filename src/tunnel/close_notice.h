@@ -10,8 +10,8 @@
 // and that a failover cannot bring one back. model/close_notice.pml checks the rules.
 //
 // A host sends a notice only once the flow's last numbered packet is older than
-// `failover.max_packet_age`, whatever the timeouts are. Otherwise that packet could open a session
-// which no host knows.
+// `failover.max_packet_age`, whatever the timeouts are. The message's send time then proves to the
+// slice's replicas that such a packet is stale, so it opens no session which no host knows.
 
 #include <array>
 #include <cstddef>

@@ -36,13 +36,9 @@ static_assert(sizeof(AttachmentId) == 24);
 struct AttachmentMessage {
   AttachmentId attachment;
   Ipv4Address inside_address;
-  uint32_t reserved = 0;
+  // A Stamp::send_time that the attachment's host has reached, or 0. See PeerClock.
+  CoarseTime send_time = 0;
 };
-
-// A clock reading in units of 2^26 ns, about 67 ms. It wraps after 9 years.
-using CoarseTime = uint32_t;
-inline constexpr int kCoarseTimeShift = 26;
-constexpr CoarseTime ToCoarseTime(uint64_t time_ns) { return time_ns >> kCoarseTimeShift; }
 
 // What follows the header.
 enum class MessageType : uint8_t {

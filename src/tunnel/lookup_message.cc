@@ -5,6 +5,14 @@
 #include "wire/records.h"
 
 namespace shardnat::tunnel {
+namespace {
+
+struct NumberSection {
+  ConnectionNumber number;
+  CoarseTime host_send_time = 0;
+};
+
+}  // namespace
 
 Buffer EncodeLookupPrefix(const LookupMessage& lookup, SliceMessageHeader& header) {
   const PacketMarks& marks = lookup.marks;
@@ -14,24 +22,26 @@ Buffer EncodeLookupPrefix(const LookupMessage& lookup, SliceMessageHeader& heade
   const auto append = [&](Bytes bytes) { prefix.insert(prefix.end(), bytes.begin(), bytes.end()); };
   append(wire::EncodeRecord(lookup.header));
   append(wire::EncodeRecord(lookup.route).first(lookup.route_length * sizeof(SliceId)));
-  if (marks.connection_number.IsSet()) append(wire::EncodeRecord(marks.connection_number));
+  if (marks.connection_number.IsSet()) {
+    append(wire::EncodeRecord(NumberSection{marks.connection_number, lookup.host_send_time}));
+  }
   return prefix;
 }
 
 std::optional<LookupMessage> DecodeLookup(const SliceMessageHeader& header, Bytes body) {
   const uint8_t flags = header.route_length_and_marks;
-  const uint8_t route_length = flags % PacketMarks::kNumberFlag;
+  const uint8_t route_length = flags % PacketMarks::kAnsweredFlag;
   const bool has_number = (flags & PacketMarks::kNumberFlag) != 0;
   const size_t number_offset = sizeof(LookupHeader) + route_length * sizeof(SliceId);
-  const size_t packet_offset = number_offset + (has_number ? sizeof(ConnectionNumber) : 0);
+  const size_t packet_offset = number_offset + (has_number ? sizeof(NumberSection) : 0);
   if (route_length > kMaxRouteLength || body.size() < packet_offset) return std::nullopt;
 
-  const ConnectionNumber number = has_number
-                                      ? LoadUnaligned<ConnectionNumber>(body.data() + number_offset)
-                                      : ConnectionNumber();
+  const NumberSection section =
+      has_number ? LoadUnaligned<NumberSection>(body.data() + number_offset) : NumberSection();
   LookupMessage lookup{.header = LoadUnaligned<LookupHeader>(body.data()),
                        .route_length = route_length,
-                       .marks = PacketMarks::FromFlags(flags, number),
+                       .marks = PacketMarks::FromFlags(flags, section.number),
+                       .host_send_time = section.host_send_time,
                        .packet = body.subspan(packet_offset)};
   std::memcpy(lookup.route.data(), body.data() + sizeof(LookupHeader),
               route_length * sizeof(SliceId));

@@ -1,7 +1,8 @@
 #pragma once
 
-// The body of a MessageType::kLookup: a LookupHeader, the route, the ConnectionNumber if the packet
-// has one, and the packet. Its size varies so that the usual lookup stays within kMaxOverhead.
+// The body of a MessageType::kLookup: a LookupHeader, the route, the ConnectionNumber and the
+// host's send time if the packet has a number, and the packet. Its size varies so that the usual
+// lookup stays within kMaxOverhead.
 
 #include <optional>
 
@@ -14,6 +15,7 @@ struct LookupMessage {
   std::array<SliceId, kMaxRouteLength> route{};
   uint8_t route_length = 0;
   PacketMarks marks;
+  CoarseTime host_send_time = 0;  // Only with a connection number.
   Bytes packet;
 };
 

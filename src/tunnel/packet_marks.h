@@ -7,6 +7,11 @@
 
 namespace shardnat::tunnel {
 
+// A clock reading in units of 2^26 ns, about 67 ms. It wraps after 9 years.
+using CoarseTime = uint32_t;
+inline constexpr int kCoarseTimeShift = 26;
+constexpr CoarseTime ToCoarseTime(uint64_t time_ns) { return time_ns >> kCoarseTimeShift; }
+
 // Orders the connections that a VM makes with one tuple. The default value means "none", and is
 // below every other.
 struct ConnectionNumber {
@@ -31,17 +36,20 @@ struct ConnectionNumber {
 constexpr uint64_t ToConnectionCounter(uint64_t time_ns) { return time_ns >> 14; }
 
 struct PacketMarks {
-  // The wire form of all but the number's value. It leaves the low 5 bits of its byte free.
+  // The wire form of all but the number's value. It leaves the low 4 bits of its byte free.
+  static constexpr uint8_t kAnsweredFlag = 0x10;
   static constexpr uint8_t kNumberFlag = 0x20;
   static constexpr uint8_t kPreviousClosedFlag = 0x40;
   static constexpr uint8_t kFirstDataFlag = 0x80;
 
   static constexpr PacketMarks FromFlags(uint8_t flags, ConnectionNumber number) {
-    return {number, (flags & kPreviousClosedFlag) != 0, (flags & kFirstDataFlag) != 0};
+    return {number, (flags & kPreviousClosedFlag) != 0, (flags & kFirstDataFlag) != 0,
+            (flags & kAnsweredFlag) != 0};
   }
   constexpr uint8_t GetFlags() const {
     return (connection_number.IsSet() ? kNumberFlag : 0) |
-           (is_previous_closed ? kPreviousClosedFlag : 0) | (is_first_data ? kFirstDataFlag : 0);
+           (is_previous_closed ? kPreviousClosedFlag : 0) | (is_first_data ? kFirstDataFlag : 0) |
+           (is_answered ? kAnsweredFlag : 0);
   }
 
   // Only on a SYN or a UDP packet, or on every fragment of one.
@@ -50,6 +58,8 @@ struct PacketMarks {
   bool is_previous_closed = false;
   // The packet has a TCP connection's first data or FIN.
   bool is_first_data = false;
+  // A UDP packet or ping without a number: the host had delivered a reply of its flow.
+  bool is_answered = false;
 
   bool operator==(const PacketMarks&) const = default;
 };

@@ -16,16 +16,27 @@ class PeerClock {
   PeerClock(Time arrival_time, CoarseTime send_time)
       : latest_send_time_(send_time), first_arrival_time_(arrival_time) {}
   Duration RecordAndGetMinAge(Time arrival_time, CoarseTime send_time) {
-    constexpr Duration kTick(int64_t{1} << kCoarseTimeShift);
-    const int64_t lag = static_cast<int32_t>(latest_send_time_ - send_time);
-    if (lag < 0) *this = {arrival_time, send_time};
-    return std::max(arrival_time - first_arrival_time_ + (lag - 1) * kTick, Duration{});
+    if (GetLag(send_time) < 0) *this = {arrival_time, send_time};
+    return GetMinAge(arrival_time, send_time);
   }
 
+  // The age that a datagram with `send_time` has certainly reached at `now`.
+  Duration GetMinAge(Time now, CoarseTime send_time) const {
+    constexpr Duration kTick(int64_t{1} << kCoarseTimeShift);
+    const int64_t lag = GetLag(send_time);
+    return lag < 0 ? Duration{}
+                   : std::max(now - first_arrival_time_ + (lag - 1) * kTick, Duration{});
+  }
+
+  CoarseTime latest_send_time() const { return latest_send_time_; }
   // When the sender's clock was last seen to advance.
   Time GetAdvanceTime() const { return first_arrival_time_; }
 
  private:
+  int64_t GetLag(CoarseTime send_time) const {
+    return static_cast<int32_t>(latest_send_time_ - send_time);
+  }
+
   CoarseTime latest_send_time_;
   Time first_arrival_time_;  // Of a datagram with `latest_send_time_`.
 };

@@ -19,6 +19,9 @@ class DnsExchange {
   }
   void TrackResponse(uint16_t id) { unanswered_mask_ &= ~MatchId(id); }
   void GiveUp() { has_given_up_ = true; }
+  // These two are for any flow that is not TCP.
+  void RecordReply() { has_reply_ = true; }
+  bool has_reply() const { return has_reply_; }
 
   bool IsTracking() const { return query_count_ != 0 && !has_given_up_; }
   bool IsAnswered() const { return IsTracking() && unanswered_mask_ == 0; }
@@ -36,6 +39,7 @@ class DnsExchange {
   uint16_t unanswered_mask_ = 0;  // Bit n is for query_ids_[n].
   uint8_t query_count_ = 0;
   bool has_given_up_ = false;
+  bool has_reply_ = false;
 };
 
 }  // namespace shardnat::host

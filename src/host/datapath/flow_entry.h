@@ -112,7 +112,7 @@ struct FlowEntry {
       tcp.TrackOutbound(packet.segment, is_after_pause);
       return {.is_first_data = tcp.IsFirstData(packet.segment)};
     }
-    if (!id.IsDns()) return {};
+    if (!id.IsDns()) return {.is_answered = dns.has_reply()};
     if (notice_count != 0) dns = {};
     if (NeedsNextNumber()) TakeNextNumber(time);
     dns.TrackQuery(packet.has_header, packet.dns_id);
@@ -122,6 +122,7 @@ struct FlowEntry {
   // Returns false if the VM must not get the packet.
   bool TrackInbound(const FlowPacket& packet, tunnel::CoarseTime now) {
     const bool is_after_pause = RecordPacketTime(now);
+    if (!id.IsTcp()) dns.RecordReply();
     if (!packet.has_header) return true;
     if (id.IsTcp()) return tcp.TrackInbound(packet.segment, packet.is_copy, is_after_pause);
     dns.TrackResponse(packet.dns_id);
@@ -159,7 +160,7 @@ struct FlowEntry {
   SocketProbes probes;
   union {
     TcpConnection tcp{};
-    DnsExchange dns;  // Unless `id.IsTcp()`. It tracks nothing unless `id.IsDns()`.
+    DnsExchange dns;  // Unless `id.IsTcp()`. It matches no IDs unless `id.IsDns()`.
   };
 
  private:

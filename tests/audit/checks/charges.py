@@ -9,8 +9,6 @@ from audit.history import History, Interval
 from audit.plan import LEASE_S, TCP_OPENING_TIMEOUT_S, UDP_TIMEOUT_S
 from audit.records import Action, Effect, Status
 
-# A new owner that cannot verify a TCP connection's close ends the session within this time.
-UNVERIFIED_CLOSE_DELAY_S = 60.0
 _RELEASE_DELAY_S = 1.0  # From a session's timeout until its quota is available again.
 
 
@@ -51,9 +49,6 @@ def _get_latest_end_time(flow: Flow, restarts: list[Interval], outages: list[Int
         if outage_start < end_time < outage_end + timeout_s:
             end_time = min(end_time + 2 * (outage_end - outage_start), outage_end + timeout_s)
     for earliest_time, latest_time in restarts:
-        if is_tcp and earliest_time < last_time and flow.opening.time < latest_time:
-            end_time = max(end_time, max(last_time, latest_time) + UNVERIFIED_CLOSE_DELAY_S
-                           + _RELEASE_DELAY_S)
         if earliest_time < end_time:
             end_time = max(end_time, latest_time + LEASE_S + timeout_s)
     return end_time

@@ -3,7 +3,6 @@
 import math
 from typing import Iterator
 
-from audit.checks.charges import UNVERIFIED_CLOSE_DELAY_S
 from audit.checks.violation import Violation
 from audit.flows import Flow
 from audit.history import History, is_in_any_interval
@@ -51,33 +50,15 @@ def check_closed_sessions(history: History) -> Iterator[Violation]:
     last_flows = {flow.inside_tuple: flow for flow in history.flows.values()}
     for time, tenant, host, inside_port, server_address, state in history.list_records(Session):
         flow = last_flows[tenant, host, "tcp", inside_port, server_address]
-        if (flow.close_time + _MAX_CLOSE_DELAY_S < time
-                and not _may_outlive_close(history, flow, time)):
+        if flow.close_time + _MAX_CLOSE_DELAY_S < time and not _may_have_lost_close(history, flow):
             yield Violation(flow.close_time, f"its session is {state} "
                             f"{time - flow.close_time:.0f} s after the close", flow)
 
 
-def _may_outlive_close(history: History, flow: Flow, time: float) -> bool:
-    """Whether the session of the closed `flow` may still exist at `time`.
-
-    It may if the last segment was lost, and for a while if that reached an isolated owner that
-    then failed.
-    """
-    close_time = flow.close_time
-    if is_in_any_interval(close_time, history.list_fault_windows(flow.opening.host, Effect.LOSS,
-                                                                 Effect.OUTAGE)):
-        return True
-    # A shard's saturated link to its buddy goes down, which isolates it too.
-    isolations = history.list_actions("isolate") + [
-        action for action in history.list_actions("limit_rate") if action.target.startswith("shard")
-        and any(event.name == "fin" and action.time < event.time < action.end_time
-                for event in flow.events)]
-    return any(isolation.time < close_time and flow.opening.time < isolation.end_time
-               and time < max(close_time, isolation.end_time + LEASE_S) + UNVERIFIED_CLOSE_DELAY_S
-               and history.has_changed_owner(flow, isolation.time, isolation.end_time + LEASE_S)
-               and any(isolation.time < activity_time < isolation.end_time
-                       for activity_time in flow.activity_times)
-               for isolation in isolations)
+def _may_have_lost_close(history: History, flow: Flow) -> bool:
+    """Whether the last segment of the closed `flow` may not have reached its host."""
+    return is_in_any_interval(flow.close_time, history.list_fault_windows(
+        flow.opening.host, Effect.LOSS, Effect.OUTAGE))
 
 
 def _may_continue_session(history: History, flow: Flow) -> bool:
@@ -93,7 +74,7 @@ def _may_continue_session(history: History, flow: Flow) -> bool:
                              if prefix in before.slices)
     return any(earlier.inside_tuple == flow.inside_tuple and earlier.opening.time < time
                and (follows_takeover or follows_buddy_loss
-                    or _may_outlive_close(history, earlier, time))
+                    or _may_have_lost_close(history, earlier))
                for earlier in history.flows.values())
 
 

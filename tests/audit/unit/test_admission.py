@@ -79,8 +79,8 @@ def add_port_refusal(run, time):
     run.add_status(PLAN.stop_time, refusal_count=1, reason="ports_exhausted", epoch=2)
 
 
-@pytest.mark.parametrize("time, expected", [(70, []), (90, ["new_flows"])])
-def test_connection_that_spans_a_failover_is_charged_for_a_minute(run, time, expected):
+@pytest.mark.parametrize("time, expected", [(17, []), (30, ["new_flows"])])
+def test_connection_that_spans_a_failover_is_charged_only_until_its_timeout(run, time, expected):
     for _ in range(16):
         run.add_event(run.add_flow(1, "tcp_client_abort", tenant=2), CLIENT, 12, "abort")
     run.add_action(10, 10, "crash", Effect.REFUSAL)

@@ -45,8 +45,8 @@ def test_session_may_outlive_a_reset_only_if_that_may_be_lost(run, effect, expec
 
 
 @pytest.mark.parametrize("fin_time, list_time, expected", [
-    (9, 40, ["closed_sessions"]), (10.5, 79, []), (10.5, 81, ["closed_sessions"])])
-def test_fin_that_the_failed_owner_could_not_log_keeps_a_session_for_a_minute(
+    (9, 40, ["closed_sessions"]), (10.5, 31, []), (10.5, 33, ["closed_sessions"])])
+def test_change_of_owner_excuses_no_closed_session(
         run, fin_time, list_time, expected):
     flow = run.add_flow(0, "tcp_server_half_closed")
     run.add_action(10, 11, "limit_rate", Effect.REFUSAL)
