@@ -12,6 +12,9 @@ constexpr uint32_t kMaxExhaustiveSearchSize = 32;
 constexpr uint32_t kSampleSize = 8;
 constexpr uint32_t kMaxProbesPerChoice = 128;
 constexpr uint32_t kMaxReleasedPortCount = 8192;
+// A chain for each port would cost an address 252 KiB. These serve 8,000 flows a second with chains
+// of one entry. A prime, so that the same ports of different addresses get different chains.
+constexpr uint32_t kChainCountOfGrowingSpace = 524'287;
 constexpr int kMaxEndedQuarantinesPerCall = 128;
 
 // Unkeyed, because every replica must prefer the same address.
@@ -22,6 +25,13 @@ uint32_t HashAddressPair(const packet::FlowKey& flow) {
                          kGoldenRatio);
 }
 
+// The number of ports for which the allocator's fixed arrays are sized.
+uint32_t GetPlannedPortCount(const PortSpace& ports) {
+  constexpr uint32_t kMaxChainsPerAddressPort = 16;
+  if (!ports.options().can_grow) return ports.GetPortCount();
+  return std::min(kChainCountOfGrowingSpace, kMaxChainsPerAddressPort * ports.GetPortsPerAddress());
+}
+
 }  // namespace
 
 PortAllocator::PortAllocator(Arena& arena, const Settings& settings, const PortSpace& ports,
@@ -30,27 +40,91 @@ PortAllocator::PortAllocator(Arena& arena, const Settings& settings, const PortS
       same_remote_quarantine_(settings.port_quarantine_same_remote),
       alpha_(settings.fair_share_alpha),
       ports_(ports),
+      enabled_addresses_(ports.GetAddressCount()),
       hasher_(random),
       pool_(arena, ports),
-      queue_(arena, ports.GetPortCount()),
-      released_port_mask_(std::min(std::bit_ceil(ports.GetPortCount()), kMaxReleasedPortCount) - 1),
-      released_ports_(arena.AllocateRandomAccessArray<ReleasedPort>(released_port_mask_ + 1)) {}
+      queue_(arena, GetPlannedPortCount(ports)),
+      released_port_mask_(
+          std::min(std::bit_ceil(GetPlannedPortCount(ports)), kMaxReleasedPortCount) - 1),
+      released_ports_(arena.AllocateRandomAccessArray<ReleasedPort>(released_port_mask_ + 1)) {
+  std::iota(enabled_addresses_.begin(), enabled_addresses_.end(), 0);
+}
+
+void PortAllocator::AddPrefix(Arena& arena, Ipv4Prefix prefix) {
+  const uint32_t first_index = ports_.GetAddressCount();
+  ports_.AddPrefix(prefix);
+  pool_.AddAddresses(arena, prefix.GetAddressCount());
+  for (uint32_t index = first_index; index < ports_.GetAddressCount(); ++index) {
+    enabled_addresses_.push_back(index);
+  }
+}
+
+void PortAllocator::SetEnabled(Ipv4Address address, bool is_enabled) {
+  const uint32_t index = ports_.FindAddressIndex(address).value();
+  if (pool_.IsEnabled(index) == is_enabled) return;
+  pool_.SetEnabled(index, is_enabled);
+  const auto position = std::ranges::lower_bound(enabled_addresses_, index);
+  if (is_enabled) {
+    enabled_addresses_.insert(position, index);
+  } else {
+    enabled_addresses_.erase(position);
+  }
+}
+
+void PortAllocator::SetTenantAddresses(TenantId tenant, std::span<const Ipv4Address> addresses) {
+  tenant_addresses_.erase(tenant);
+  if (addresses.empty()) return;
+  std::vector<uint32_t>& indexes = tenant_addresses_[tenant];
+  for (const Ipv4Address address : addresses) {
+    indexes.push_back(ports_.FindAddressIndex(address).value());
+  }
+  std::ranges::sort(indexes);
+}
+
+bool PortAllocator::MayUseAddress(TenantId tenant, Ipv4Address address) const {
+  return std::ranges::binary_search(GetUsableAddresses(tenant),
+                                    ports_.FindAddressIndex(address).value());
+}
+
+std::span<const uint32_t> PortAllocator::GetUsableAddresses(TenantId tenant) const {
+  if (!ports_.options().is_dedicated) return enabled_addresses_;
+  const auto found = tenant_addresses_.find(tenant);
+  if (found == tenant_addresses_.end()) return {};
+  return found->second;
+}
+
+uint32_t PortAllocator::FindPreferredPosition(std::span<const uint32_t> addresses,
+                                              const packet::FlowKey& flow) const {
+  const uint32_t hash = HashAddressPair(flow);
+  const uint32_t index = hash % ports_.GetAddressCount();
+  if (addresses.size() == ports_.GetAddressCount()) return index;
+  // Disabling an address moves only the flows that prefer it.
+  const auto found = std::ranges::lower_bound(addresses, index);
+  if (found != addresses.end() && *found == index) return found - addresses.begin();
+  return hash / ports_.GetAddressCount() % addresses.size();
+}
 
 PortAllocator::Choice PortAllocator::ChoosePort(const packet::FlowKey& flow, VmId vm,
                                                 Random& random,
                                                 absl::FunctionRef<void(PortIndex)> prefetch,
                                                 uint32_t address_offset) const {
-  const uint32_t address_count = ports_.GetAddressCount();
-  const uint32_t preferred_index = (HashAddressPair(flow) + address_offset) & (address_count - 1);
-  const PortIndex guess = pool_.GuessPort(preferred_index, random);
+  const std::span<const uint32_t> addresses = GetUsableAddresses(flow.tenant);
+  if (addresses.empty()) return {.refusal = PortRefusal::kExhausted};
+  const uint32_t address_count = addresses.size();
+  const uint32_t first_position = FindPreferredPosition(addresses, flow) + address_offset;
+  const PortIndex guess = pool_.GuessPort(addresses[first_position % address_count], random);
   PrefetchState(guess);
   prefetch(guess);
-  const std::optional<PortIndex> own_port = FindOwnPort(flow, vm);
+  std::optional<PortIndex> own_port = FindOwnPort(flow, vm);
+  if (own_port && !std::ranges::binary_search(addresses, ports_.GetAddressIndex(*own_port))) {
+    own_port.reset();
+  }
 
   const TenantUsage usage = GetTenantUsage(flow.tenant);
   const uint64_t held_count = usage.bound_count + usage.quarantined_count;
   const uint32_t free_count = GetUsage().free_count;
-  const bool is_within_share = usage.IsWithinShare(alpha_, free_count);
+  const bool is_dedicated = ports_.options().is_dedicated;
+  const bool is_within_share = is_dedicated || usage.IsWithinShare(alpha_, free_count);
   // A quarantined port already counts against the tenant's share.
   if (own_port && (is_within_share || pool_.GetState(*own_port) == PortState::kQuarantined)) {
     return {.port = *own_port};
@@ -60,11 +134,12 @@ PortAllocator::Choice PortAllocator::ChoosePort(const packet::FlowKey& flow, VmI
 
   uint32_t probe_budget = kMaxProbesPerChoice;
   for (uint32_t step = 0; step < address_count; ++step) {
-    const uint32_t address_index = (preferred_index + step) & (address_count - 1);
+    const uint32_t address_index = addresses[(first_position + step) % address_count];
     // A second threshold reserves unrestricted ports on every address. Otherwise a tenant that
     // closes connections at once could restrict every free port towards one popular server.
     const uint32_t count = pool_.GetCount(PortState::kUnrestricted, address_index);
-    if (held_count + usage.restricted_count < alpha_ * address_count * count) {
+    if (is_dedicated ? count > 0
+                     : held_count + usage.restricted_count < alpha_ * address_count * count) {
       if (step == 0 && pool_.IsLongUnrestricted(guess)) return {guess};
       return {pool_.DrawUnrestrictedPort(address_index, random)};
     }
@@ -72,8 +147,8 @@ PortAllocator::Choice PortAllocator::ChoosePort(const packet::FlowKey& flow, VmI
       return {*port};
     }
   }
-  return {.refusal = pool_.GetCount(PortState::kUnrestricted) == 0 ? PortRefusal::kExhausted
-                                                                   : PortRefusal::kFairShare};
+  const bool is_exhausted = is_dedicated || pool_.GetEnabledCount(PortState::kUnrestricted) == 0;
+  return {.refusal = is_exhausted ? PortRefusal::kExhausted : PortRefusal::kFairShare};
 }
 
 std::optional<PortIndex> PortAllocator::FindOwnPort(const packet::FlowKey& flow, VmId vm) const {
@@ -187,11 +262,14 @@ Tick PortAllocator::GetEntryDeadline(QuarantineQueue::Position position,
 }
 
 PortUsage PortAllocator::GetUsage() const {
-  PortUsage usage{.total_count = ports_.GetPortCount(),
-                  .bound_count = pool_.GetCount(PortState::kBound)};
+  PortUsage usage{
+      .total_count = ports_.GetPortCount() - pool_.GetDisabledCount(PortState::kUnrestricted) -
+                     pool_.GetDisabledCount(PortState::kRestricted),
+      .bound_count =
+          pool_.GetEnabledCount(PortState::kBound) + pool_.GetDisabledCount(PortState::kBound)};
   if (!full_quarantine_deadline_) {
-    usage.restricted_count = pool_.GetCount(PortState::kRestricted);
-    usage.free_count = usage.restricted_count + pool_.GetCount(PortState::kUnrestricted);
+    usage.restricted_count = pool_.GetEnabledCount(PortState::kRestricted);
+    usage.free_count = usage.restricted_count + pool_.GetEnabledCount(PortState::kUnrestricted);
   }
   usage.quarantined_count = usage.total_count - usage.bound_count - usage.free_count;
   return usage;

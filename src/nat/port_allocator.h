@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
@@ -21,7 +22,7 @@ enum class PortRefusal : uint8_t {
   kFairShare,  // The remaining ports are reserved for tenants that hold fewer.
 };
 
-// total = bound + quarantined + free.
+// total = bound + quarantined + free. It omits the free ports of disabled addresses.
 struct PortUsage {
   uint32_t total_count = 0;
   uint32_t bound_count = 0;  // To a session in any status.
@@ -62,6 +63,20 @@ class PortAllocator {
   };
 
   PortAllocator(Arena& arena, const Settings& settings, const PortSpace& ports, Random& random);
+
+  const PortSpace& GetPortSpace() const { return ports_; }
+  // See PortSpace::AddPrefix(). `arena` is that of the constructor.
+  void AddPrefix(Arena& arena, Ipv4Prefix prefix);
+  // The next three take only addresses of the port space.
+  // ChoosePort() skips a disabled address. An address starts enabled.
+  void SetEnabled(Ipv4Address address, bool is_enabled);
+  // In a dedicated space, ChoosePort() uses only these for `tenant`, and applies no fair share.
+  void SetTenantAddresses(TenantId tenant, std::span<const Ipv4Address> addresses);
+  uint32_t CountBoundPorts(Ipv4Address address) const {
+    return pool_.GetCount(PortState::kBound, ports_.FindAddressIndex(address).value());
+  }
+  // Whether ChoosePort() may return a port of `address` for `tenant`.
+  bool MayUseAddress(TenantId tenant, Ipv4Address address) const;
 
   // Returns the port that `flow` of `vm` recently released, or else a random eligible port, on the
   // same address for all flows between two hosts while that address has one. Changes nothing.
@@ -117,6 +132,11 @@ class PortAllocator {
   uint64_t GetFingerprint(const packet::FlowKey& flow, VmId vm) const {
     return hasher_.HashFlow(flow) + ToNumber(vm);
   }
+  // The sorted indexes of the addresses that a new flow of `tenant` may get.
+  std::span<const uint32_t> GetUsableAddresses(TenantId tenant) const;
+  // Returns the position in the non-empty `addresses` that `flow` prefers.
+  uint32_t FindPreferredPosition(std::span<const uint32_t> addresses,
+                                 const packet::FlowKey& flow) const;
   // The port that `flow` has released within the same-remote quarantine, if this replica knows.
   std::optional<PortIndex> FindOwnPort(const packet::FlowKey& flow, VmId vm) const;
   std::optional<PortIndex> FindRestrictedPort(uint32_t address_index, Endpoint remote,
@@ -136,6 +156,8 @@ class PortAllocator {
   Duration same_remote_quarantine_;
   uint64_t alpha_;
   PortSpace ports_;
+  std::vector<uint32_t> enabled_addresses_;  // Sorted indexes, as are the lists below.
+  absl::flat_hash_map<TenantId, std::vector<uint32_t>> tenant_addresses_;
   FlowHasher hasher_;
   PortPool pool_;
   QuarantineQueue queue_;

@@ -19,9 +19,10 @@ constexpr Endpoint kThirdServer{packet::kExampleServer.address, 22};
 // An allocator with a clock.
 class TimedAllocator {
  public:
-  explicit TimedAllocator(const Settings& settings, uint8_t prefix_length = 32)
-      : allocator(arena, settings, PortSpace({kExamplePublicAddress, prefix_length}, settings),
-                  random) {}
+  explicit TimedAllocator(const Settings& settings, uint8_t prefix_length = 32,
+                          PortSpace::Options options = {})
+      : allocator(arena, settings,
+                  PortSpace({kExamplePublicAddress, prefix_length}, settings, options), random) {}
 
   std::optional<PortIndex> AllocatePort(const packet::FlowKey& flow, VmId vm = kVm) {
     const PortAllocator::Choice choice = allocator.ChoosePort(flow, vm, random);
@@ -46,6 +47,73 @@ class TimedAllocator {
   Tick now = 1;
   PortRefusal last_refusal = PortRefusal::kNone;
 };
+
+// Returns the addresses of new flows of `tenant`, until one is refused.
+std::multiset<Ipv4Address> ExhaustPorts(TimedAllocator& ports, uint32_t tenant) {
+  std::multiset<Ipv4Address> addresses;
+  while (const auto port = ports.AllocatePort(MakeExampleFlow(addresses.size() + 1, tenant))) {
+    addresses.insert(ports.allocator.GetPortSpace().ToEndpoint(*port).address);
+  }
+  return addresses;
+}
+
+TEST(PortAllocatorTest, AddedPrefixesServeFlowsAndKeepEveryIndex) {
+  TimedAllocator ports({.last_port = 1025, .fair_share_alpha = 1000}, 32, {.can_grow = true});
+  const PortSpace& space = ports.allocator.GetPortSpace();
+  ports.allocator.AddPrefix(ports.arena, {Ipv4Address::FromOctets(198, 19, 0, 8), 31});
+  ports.allocator.AddPrefix(ports.arena, {Ipv4Address::FromOctets(198, 19, 0, 0), 30});
+  ASSERT_EQ(space.GetPortCount(), 14);
+  for (PortIndex port = 0; port < 14; ++port)
+    EXPECT_EQ(space.ToIndex(space.ToEndpoint(port)), port);
+  EXPECT_EQ(space.ToIndex({Ipv4Address::FromOctets(198, 19, 0, 8), 1024}), 2);
+  for (const uint8_t octet : {4, 7, 10}) {
+    EXPECT_FALSE(space.Contains({Ipv4Address::FromOctets(198, 19, 0, octet), 1024}));
+  }
+  EXPECT_EQ(ExhaustPorts(ports, 1).size(), 14);
+}
+
+TEST(PortAllocatorTest, DisabledAddressGetsNoFlowNotEvenOneThatReleasedItsPort) {
+  TimedAllocator ports({.last_port = 1027, .fair_share_alpha = 1000}, 31);
+  const PortIndex port = ports.AllocatePort(MakeExampleFlow(1)).value();
+  const Ipv4Address address = ports.allocator.GetPortSpace().ToEndpoint(port).address;
+  ports.allocator.SetEnabled(address, false);
+  EXPECT_EQ(ports.allocator.CountBoundPorts(address), 1);
+  EXPECT_EQ(ports.allocator.GetUsage().total_count, 5);
+  EXPECT_EQ(ports.allocator.GetUsage().free_count, 4);
+  ports.allocator.ReleasePort(ports.now, port, MakeExampleFlow(1), kVm);
+  EXPECT_THAT(ExhaustPorts(ports, 1),
+              testing::AllOf(testing::SizeIs(4), testing::Each(testing::Ne(address))));
+  ports.allocator.SetEnabled(address, true);
+  EXPECT_EQ(ports.allocator.GetUsage().free_count, 3);
+}
+
+TEST(PortAllocatorTest, TenantGetsEveryPortOfItsDedicatedAddressesAndNoOther) {
+  TimedAllocator ports({.last_port = 1123, .fair_share_alpha = 1}, 30, {.is_dedicated = true});
+  const std::array<Ipv4Address, 2> addresses = {
+      ports.allocator.GetPortSpace().ToEndpoint(300).address,
+      ports.allocator.GetPortSpace().ToEndpoint(100).address};
+  ports.allocator.SetTenantAddresses(TenantId{1}, addresses);
+  EXPECT_THAT(ExhaustPorts(ports, 2), testing::IsEmpty());
+  EXPECT_THAT(ExhaustPorts(ports, 1),
+              testing::AllOf(testing::SizeIs(200), testing::Each(testing::AnyOfArray(addresses))));
+  EXPECT_EQ(ports.last_refusal, PortRefusal::kExhausted);
+}
+
+TEST(PortAllocatorTest, PortsThatShareAChainHaveSeparateQuarantines) {
+  Arena arena;
+  QuarantineQueue queue(arena, /*chain_count=*/2);
+  queue.PushNewest({.port = 1, .remote = kSecondServer}, 0);
+  queue.PushNewest({.port = 3, .remote = kSecondServer}, 0);
+  queue.PushOldest({.port = 5, .remote = kThirdServer});
+  EXPECT_TRUE(queue.HasServed(1, kSecondServer) && queue.HasServed(5, kThirdServer));
+  EXPECT_FALSE(queue.HasServed(5, kSecondServer) || queue.HasServed(7, kSecondServer));
+  for (const PortIndex port : {5, 1, 3}) {
+    EXPECT_TRUE(queue.IsLatest(queue.GetBegin()));
+    EXPECT_EQ(queue.FindLatest(port)->release.port, port);
+    queue.PopOldest();
+    EXPECT_EQ(queue.FindLatest(port), nullptr);
+  }
+}
 
 TEST(PortAllocatorTest, QuarantinesTowardsEveryRemoteServed) {
   TimedAllocator ports({.last_port = 1024});

@@ -20,13 +20,29 @@ constexpr int kMaxGuessCount = 6;
 PortPool::PortPool(Arena& arena, const PortSpace& ports)
     : ports_per_address_(ports.GetPortsPerAddress()),
       blocks_per_address_((ports_per_address_ - 1) / kPortsPerBlock + 1),
-      groups_per_address_((ports_per_address_ - 1) / kPortsPerGroup + 1),
-      blocks_(arena.AllocateRandomAccessArray<Block>(size_t{ports.GetAddressCount()} *
-                                                     blocks_per_address_)),
-      group_counts_(size_t{ports.GetAddressCount()} * groups_per_address_,
-                    GroupCounts{kPortsPerGroup}),
-      addresses_(ports.GetAddressCount(), Address{.counts = {ports_per_address_}}),
-      total_counts_{ports.GetPortCount()} {}
+      groups_per_address_((ports_per_address_ - 1) / kPortsPerGroup + 1) {
+  AddAddresses(arena, ports.GetAddressCount());
+}
+
+void PortPool::AddAddresses(Arena& arena, uint32_t count) {
+  const std::span<Block> blocks =
+      arena.AllocateRandomAccessArray<Block>(size_t{count} * blocks_per_address_);
+  for (size_t index = 0; index < count; ++index) {
+    addresses_.push_back(
+        {blocks.subspan(index * blocks_per_address_, blocks_per_address_), {ports_per_address_}});
+  }
+  group_counts_.resize(addresses_.size() * groups_per_address_, GroupCounts{kPortsPerGroup});
+  total_counts_[true][ToNumber(PortState::kUnrestricted)] += count * ports_per_address_;
+}
+
+void PortPool::SetEnabled(uint32_t address_index, bool is_enabled) {
+  Address& address = addresses_[address_index];
+  for (size_t state = 0; state < kStateCount; ++state) {
+    total_counts_[address.is_enabled][state] -= address.counts[state];
+    total_counts_[is_enabled][state] += address.counts[state];
+  }
+  address.is_enabled = is_enabled;
+}
 
 uint64_t PortPool::Block::GetPortsInState(PortState state) const {
   return ((ToNumber(state) & 1) != 0 ? state_bits[0] : ~state_bits[0]) &
@@ -52,8 +68,9 @@ void PortPool::SetState(PortIndex port, PortState state) {
     ++counts[new_number];
   };
   update_counts(group_counts_[GetGroupIndex(location)]);
-  update_counts(addresses_[location.address_index].counts);
-  update_counts(total_counts_);
+  Address& address = addresses_[location.address_index];
+  update_counts(address.counts);
+  update_counts(total_counts_[address.is_enabled]);
   if (state == PortState::kUnrestricted) MarkRecent(location);
 }
 
@@ -64,9 +81,7 @@ void PortPool::MarkRecent(Location location) {
                ports_per_address_ / kMinGenerationSizeDivisor)) {
     address.generation_parity ^= 1;
     address.generation_port_count = 1;
-    for (Block& block : std::span(&GetBlock({location.address_index, 0}), blocks_per_address_)) {
-      block.recent_ports[address.generation_parity] = 0;
-    }
+    for (Block& block : address.blocks) block.recent_ports[address.generation_parity] = 0;
   }
   GetBlock(location).recent_ports[address.generation_parity] |= location.GetMask();
 }

@@ -23,6 +23,11 @@ class PortPool {
  public:
   // Every port starts unrestricted.
   PortPool(Arena& arena, const PortSpace& ports);
+  void AddAddresses(Arena& arena, uint32_t count);
+
+  // An address starts enabled. The pool only counts the ports of the disabled ones separately.
+  void SetEnabled(uint32_t address_index, bool is_enabled);
+  bool IsEnabled(uint32_t address_index) const { return addresses_[address_index].is_enabled; }
 
   PortState GetState(PortIndex port) const;
   void PrefetchState(PortIndex port) const {
@@ -32,7 +37,8 @@ class PortPool {
   }
   void SetState(PortIndex port, PortState state);
 
-  uint32_t GetCount(PortState state) const { return total_counts_[ToNumber(state)]; }
+  uint32_t GetEnabledCount(PortState state) const { return total_counts_[true][ToNumber(state)]; }
+  uint32_t GetDisabledCount(PortState state) const { return total_counts_[false][ToNumber(state)]; }
   uint32_t GetCount(PortState state, uint32_t address_index) const {
     return addresses_[address_index].counts[ToNumber(state)];
   }
@@ -67,7 +73,9 @@ class PortPool {
   };
 
   struct Address {
+    std::span<Block> blocks;
     std::array<uint32_t, kStateCount> counts{};
+    bool is_enabled = true;
     uint32_t generation_parity = 0;
     uint32_t generation_port_count = 0;
   };
@@ -89,7 +97,7 @@ class PortPool {
     return location.address_index * ports_per_address_ + location.offset;
   }
   Block& GetBlock(Location location) const {
-    return blocks_[location.address_index * blocks_per_address_ + location.offset / kPortsPerBlock];
+    return addresses_[location.address_index].blocks[location.offset / kPortsPerBlock];
   }
   size_t GetGroupIndex(Location location) const {
     return location.address_index * groups_per_address_ + location.offset / kPortsPerGroup;
@@ -99,10 +107,9 @@ class PortPool {
   uint32_t ports_per_address_;
   uint32_t blocks_per_address_;
   uint32_t groups_per_address_;
-  std::span<Block> blocks_;
   std::vector<GroupCounts> group_counts_;
   std::vector<Address> addresses_;
-  std::array<uint32_t, kStateCount> total_counts_;
+  std::array<std::array<uint32_t, kStateCount>, 2> total_counts_{};  // By Address::is_enabled.
 };
 
 }  // namespace shardnat::nat

@@ -15,14 +15,15 @@ uint32_t CompressPosition(QuarantineQueue::Position position) {
 }  // namespace
 
 void QuarantineQueue::PushNewest(const PortRelease& release, uint64_t flow_fingerprint) {
-  Position previous = GetLatestPosition(release.port);
+  Position previous = GetHeadPosition(release.port);
   // A flow that repeatedly takes its port back must not lengthen the chain.
-  if (previous >= begin_ && GetEntry(previous).release.remote == release.remote) {
+  if (previous >= begin_ && GetEntry(previous).release.port == release.port &&
+      GetEntry(previous).release.remote == release.remote) {
     previous = GetPreviousPosition(previous);
   }
   const uint32_t previous_distance = previous >= begin_ ? end_ - previous : 0;
   entries_.push_back({release, previous_distance, flow_fingerprint});
-  latest_positions_[release.port] = CompressPosition(end_++);
+  GetChainHead(release.port) = CompressPosition(end_++);
 }
 
 void QuarantineQueue::PushOldest(PortRelease release) {
@@ -30,9 +31,9 @@ void QuarantineQueue::PushOldest(PortRelease release) {
     release.release_tick = std::min(release.release_tick, entries_.front().release.release_tick);
   }
   const Position new_position = begin_ - 1;
-  Position oldest = GetLatestPosition(release.port);
+  Position oldest = GetHeadPosition(release.port);
   if (oldest < begin_) {
-    latest_positions_[release.port] = CompressPosition(new_position);
+    GetChainHead(release.port) = CompressPosition(new_position);
   } else {
     while (GetPreviousPosition(oldest) >= begin_) oldest = GetPreviousPosition(oldest);
     entries_[oldest - begin_].previous_distance = oldest - new_position;
@@ -42,7 +43,8 @@ void QuarantineQueue::PushOldest(PortRelease release) {
 }
 
 void QuarantineQueue::PopOldest() {
-  if (IsLatest(begin_)) latest_positions_[entries_.front().release.port] = 0;
+  uint32_t& head = GetChainHead(entries_.front().release.port);
+  if (head == CompressPosition(begin_)) head = 0;
   entries_.pop_front();
   ++begin_;
 }
@@ -58,20 +60,25 @@ const QuarantineQueue::Entry* QuarantineQueue::FindLatest(PortIndex port) const 
   return position >= begin_ ? &GetEntry(position) : nullptr;
 }
 
-bool QuarantineQueue::IsLatest(Position position) const {
-  return latest_positions_[GetEntry(position).release.port] == CompressPosition(position);
-}
-
 bool QuarantineQueue::HasServed(PortIndex port, Endpoint remote) const {
-  for (Position position = GetLatestPosition(port); position >= begin_;
+  for (Position position = GetHeadPosition(port); position >= begin_;
        position = GetPreviousPosition(position)) {
-    if (GetEntry(position).release.remote == remote) return true;
+    const PortRelease& release = GetEntry(position).release;
+    if (release.port == port && release.remote == remote) return true;
   }
   return false;
 }
 
 QuarantineQueue::Position QuarantineQueue::GetLatestPosition(PortIndex port) const {
-  const uint32_t compressed = latest_positions_[port];
+  Position position = GetHeadPosition(port);
+  while (position >= begin_ && GetEntry(position).release.port != port) {
+    position = GetPreviousPosition(position);
+  }
+  return position;
+}
+
+QuarantineQueue::Position QuarantineQueue::GetHeadPosition(PortIndex port) const {
+  const uint32_t compressed = GetChainHead(port);
   if (compressed == 0) return begin_ - 1;
   return begin_ + ((compressed - static_cast<uint32_t>(begin_)) & ~kPresentFlag);
 }

@@ -22,19 +22,19 @@ struct PortRelease {
 
 // The recent releases of a slice's ports in order of time, also chained by port. Each entry has a
 // position, which is consecutive and stable. It holds one entry for each session that ended within
-// the same-remote quarantine.
+// the same-remote quarantine. Ports share a chain only if there are fewer chains than ports.
 class QuarantineQueue {
  public:
   using Position = int64_t;
 
   struct Entry {
     PortRelease release;
-    uint32_t previous_distance = 0;  // Back to the port's previous entry; 0 if there is none.
+    uint32_t previous_distance = 0;  // Back to the chain's previous entry; 0 if there is none.
     uint64_t flow_fingerprint = 0;   // Identifies the flow and its VM; 0 if unknown.
   };
 
-  QuarantineQueue(Arena& arena, uint32_t port_count)
-      : latest_positions_(arena.AllocateRandomAccessArray<uint32_t>(port_count)) {}
+  QuarantineQueue(Arena& arena, uint32_t chain_count)
+      : chain_heads_(arena.AllocateRandomAccessArray<uint32_t>(chain_count)) {}
 
   Position GetBegin() const { return begin_; }
   Position GetEnd() const { return end_; }
@@ -48,21 +48,27 @@ class QuarantineQueue {
   // See SessionTable::ReleaseMemoryStep().
   bool ReleaseMemoryStep();
 
-  void PrefetchLatest(PortIndex port) const { PrefetchRange(&latest_positions_[port], 1); }
+  void PrefetchLatest(PortIndex port) const { PrefetchRange(&GetChainHead(port), 1); }
   // Returns the newest entry of `port`, or null.
   const Entry* FindLatest(PortIndex port) const;
-  bool IsLatest(Position position) const;
+  bool IsLatest(Position position) const {
+    return GetLatestPosition(GetEntry(position).release.port) == position;
+  }
   bool HasServed(PortIndex port, Endpoint remote) const;
 
  private:
+  uint32_t& GetChainHead(PortIndex port) const {
+    return chain_heads_[port < chain_heads_.size() ? port : port % chain_heads_.size()];
+  }
   // These return a position below `begin_` if there is no such entry.
+  Position GetHeadPosition(PortIndex port) const;
   Position GetLatestPosition(PortIndex port) const;
   Position GetPreviousPosition(Position position) const;
 
   std::deque<Entry> entries_;
   Position begin_ = 0;
   Position end_ = 0;
-  std::span<uint32_t> latest_positions_;  // By port: 0, or the result of CompressPosition().
+  std::span<uint32_t> chain_heads_;  // 0, or the result of CompressPosition().
 };
 
 }  // namespace shardnat::nat
