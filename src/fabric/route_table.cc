@@ -33,6 +33,8 @@ void RouteTable::SetAnnouncements(Time now, wire::PeerId peer, Route route,
   for (const wire::Announcement& record : state.announcements) {
     lease = std::max(lease, record.lease);
     slices.push_back(record.slice);
+    slices_[record.slice].added_prefixes.insert(record.added_prefixes.begin(),
+                                                record.added_prefixes.end());
     std::vector<Announcement>& announcements = slices_[record.slice].announcements;
     std::erase_if(announcements, [&](const Announcement& other) { return other.peer == peer; });
     announcements.push_back({peer,
@@ -224,8 +226,9 @@ void RouteTable::WritePrefixes() const {
   std::vector<std::pair<Time, SlicePrefix>> candidates;  // With the last time that each was routed.
   for (const auto& [id, slice] : slices_) {
     if (!slice.prefix) continue;
-    candidates.push_back(
-        {slice.next_hop ? kNever : slice.next_hop_change_time, {*slice.prefix, id}});
+    const Time time = slice.next_hop ? kNever : slice.next_hop_change_time;
+    candidates.push_back({time, {*slice.prefix, id}});
+    for (const Ipv4Prefix prefix : slice.added_prefixes) candidates.push_back({time, {prefix, id}});
   }
   std::ranges::stable_sort(candidates, {}, [](const auto& entry) { return entry.second.prefix; });
   std::vector<SlicePrefix> prefixes;
@@ -294,8 +297,10 @@ std::optional<Route> RouteTable::FindReplayRoute(SliceId slice,
 std::vector<RoutedPrefix> RouteTable::GetRoutedPrefixes() const {
   std::vector<RoutedPrefix> prefixes;
   for (const auto& [id, slice] : slices_) {
-    if (slice.is_exported)
-      prefixes.push_back({*slice.prefix, slice.health == PathHealth::kHealthy});
+    if (!slice.is_exported) continue;
+    const bool is_healthy = slice.health == PathHealth::kHealthy;
+    prefixes.push_back({*slice.prefix, is_healthy});
+    for (const Ipv4Prefix prefix : slice.added_prefixes) prefixes.push_back({prefix, is_healthy});
   }
   return prefixes;
 }

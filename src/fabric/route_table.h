@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "absl/container/btree_map.h"
+#include "absl/container/btree_set.h"
 #include "fabric/next_hop_set.h"
 #include "wire/peer.h"
 #include "wire/published_state.h"
@@ -93,7 +94,9 @@ class RouteTable {
     std::vector<Announcement> announcements;
     Epoch epoch = 0;                   // The highest that an owner has announced.
     std::optional<Ipv4Prefix> prefix;  // Set once the slice has had a next hop.
-    Time expiry_time = kNever;         // Of both, while no shard announces `epoch`.
+    // Of all announcements, because a replica can lag. They count while `prefix` is set.
+    absl::btree_set<Ipv4Prefix> added_prefixes;
+    Time expiry_time = kNever;  // Of `epoch` and `prefix`, while no shard announces `epoch`.
     std::optional<wire::PeerId> next_hop;
     Time next_hop_change_time;
     std::optional<ShardId> last_shard;  // Of the current or else the last next hop.

@@ -8,7 +8,9 @@ constexpr Duration kRollbackDelay = 3s;
 
 void AddSlices(const placement::MapPointer& map, std::map<Ipv4Prefix, SliceId>& slices) {
   if (map == nullptr) return;
-  for (const placement::SliceEntry& slice : map->contents().slices) slices[slice.prefix] = slice.id;
+  for (const placement::SliceEntry& slice : map->slices()) {
+    for (const Ipv4Prefix prefix : slice.ListPrefixes()) slices[prefix] = slice.id;
+  }
 }
 
 }  // namespace

@@ -115,10 +115,7 @@ PortAllocator::Choice PortAllocator::ChoosePort(const packet::FlowKey& flow, VmI
   const PortIndex guess = pool_.GuessPort(addresses[first_position % address_count], random);
   PrefetchState(guess);
   prefetch(guess);
-  std::optional<PortIndex> own_port = FindOwnPort(flow, vm);
-  if (own_port && !std::ranges::binary_search(addresses, ports_.GetAddressIndex(*own_port))) {
-    own_port.reset();
-  }
+  const std::optional<PortIndex> own_port = FindOwnPort(flow, vm);
 
   const TenantUsage usage = GetTenantUsage(flow.tenant);
   const uint64_t held_count = usage.bound_count + usage.quarantined_count;
@@ -158,7 +155,8 @@ std::optional<PortIndex> PortAllocator::FindOwnPort(const packet::FlowKey& flow,
   const QuarantineQueue::Entry* entry = queue_.FindLatest(port);
   if (entry == nullptr || entry->flow_fingerprint != fingerprint ||
       entry->release.tenant != flow.tenant || entry->release.remote != flow.remote ||
-      pool_.GetState(port) == PortState::kBound) {
+      pool_.GetState(port) == PortState::kBound ||
+      !std::ranges::binary_search(GetUsableAddresses(flow.tenant), ports_.GetAddressIndex(port))) {
     return std::nullopt;
   }
   return port;

@@ -137,7 +137,8 @@ class PortAllocator {
   // Returns the position in the non-empty `addresses` that `flow` prefers.
   uint32_t FindPreferredPosition(std::span<const uint32_t> addresses,
                                  const packet::FlowKey& flow) const;
-  // The port that `flow` has released within the same-remote quarantine, if this replica knows.
+  // The port that `flow` has released within the same-remote quarantine, if this replica knows
+  // it and its address is usable.
   std::optional<PortIndex> FindOwnPort(const packet::FlowKey& flow, VmId vm) const;
   std::optional<PortIndex> FindRestrictedPort(uint32_t address_index, Endpoint remote,
                                               uint32_t& probe_budget, Random& random) const;

@@ -45,6 +45,11 @@ void EncodeSlices(const PlacementMap& map, const PlacementMap* base, proto::Map&
     entry.set_prefix_base(slice.prefix.base.value);
     entry.set_prefix_length(slice.prefix.length);
     entry.set_weight(slice.weight);
+    for (const Ipv4Prefix prefix : slice.added_prefixes) {
+      proto::Map::Prefix& added = *entry.add_added_prefixes();
+      added.set_base(prefix.base.value);
+      added.set_length(prefix.length);
+    }
   }
   if (base == nullptr) return;
   for (const SliceEntry& slice : base->slices()) {
@@ -60,13 +65,18 @@ absl::StatusOr<std::vector<SliceEntry>> DecodeSlices(const proto::Map& message,
   }
   for (const uint32_t id : message.removed_slices()) slices_by_id.erase(static_cast<SliceId>(id));
   for (const proto::Map::Slice& slice : message.slices()) {
-    if (slice.prefix_length() > 32) {
-      return MakeInvalidArgument("slice {} has prefix length {}", slice.id(),
-                                 slice.prefix_length());
+    const auto decode_prefix = [&](uint32_t address,
+                                   uint32_t length) -> absl::StatusOr<Ipv4Prefix> {
+      if (length <= 32) return Ipv4Prefix{{address}, static_cast<uint8_t>(length)};
+      return MakeInvalidArgument("slice {} has prefix length {}", slice.id(), length);
+    };
+    SliceEntry entry{.id = static_cast<SliceId>(slice.id()), .weight = slice.weight()};
+    ASSIGN_OR_RETURN(entry.prefix, decode_prefix(slice.prefix_base(), slice.prefix_length()));
+    for (const proto::Map::Prefix& added : slice.added_prefixes()) {
+      ASSIGN_OR_RETURN(entry.added_prefixes.emplace_back(),
+                       decode_prefix(added.base(), added.length()));
     }
-    const auto id = static_cast<SliceId>(slice.id());
-    slices_by_id[id] = {
-        id, {{slice.prefix_base()}, static_cast<uint8_t>(slice.prefix_length())}, slice.weight()};
+    slices_by_id[entry.id] = entry;
   }
   std::vector<SliceEntry> slices;
   slices.reserve(slices_by_id.size());

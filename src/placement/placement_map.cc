@@ -39,6 +39,23 @@ absl::Status ValidateHoldings(const PlacementMap::Contents& contents, const Slic
 
 }  // namespace
 
+std::vector<Ipv4Prefix> SliceEntry::ListPrefixes() const {
+  std::vector<Ipv4Prefix> prefixes = {prefix};
+  prefixes.insert(prefixes.end(), added_prefixes.begin(), added_prefixes.end());
+  return prefixes;
+}
+
+uint64_t SliceEntry::GetAddressCount() const {
+  uint64_t count = prefix.GetAddressCount();
+  for (const Ipv4Prefix added : added_prefixes) count += added.GetAddressCount();
+  return count;
+}
+
+bool SliceEntry::Contains(Ipv4Address address) const {
+  const auto has_address = [&](Ipv4Prefix added) { return added.Contains(address); };
+  return prefix.Contains(address) || std::ranges::any_of(added_prefixes, has_address);
+}
+
 PlacementMap::PlacementMap(Contents contents) : contents_(std::move(contents)) {
   if (!contents_.removal_versions.empty()) {
     last_removal_version_ = std::ranges::max(contents_.removal_versions);

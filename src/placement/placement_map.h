@@ -24,9 +24,14 @@ inline constexpr size_t kMaxPreviousHolderCount = 8;
 using HolderList = absl::InlinedVector<SliceId, kMaxPreviousHolderCount>;
 
 struct SliceEntry {
+  std::vector<Ipv4Prefix> ListPrefixes() const;
+  uint64_t GetAddressCount() const;
+  bool Contains(Ipv4Address address) const;
+
   SliceId id{};
   Ipv4Prefix prefix;
   uint32_t weight = 0;  // Relative share of the buckets; 0 while the slice's shard drains.
+  std::vector<Ipv4Prefix> added_prefixes{};  // Only an address group has more than `prefix`.
 
   bool operator==(const SliceEntry&) const = default;
 };

@@ -14,6 +14,7 @@ constexpr size_t kMaxWatchedCandidateCount = 3;
 constexpr int64_t kMaxSearchStep = 17;
 
 size_t GetIndexInNativeShard(const store::ClusterState& state, const store::SliceRecord& record) {
+  if (record.IsGroup()) return ToNumber(record.id);
   const std::vector<store::SliceRecord> slices = store::GetNativeSlices(state, record.native_shard);
   return std::count_if(slices.begin(), slices.end(),
                        [&](const store::SliceRecord& slice) { return slice.id < record.id; });

@@ -7,6 +7,7 @@
 
 #include "base/status.h"
 #include "os/file.h"
+#include "store/address_queries.h"
 #include "store/queries.h"
 
 namespace shardnat::server {
@@ -55,8 +56,10 @@ void PrefixHistory::CompleteRegistration(const store::ClusterState& state,
                                          store::ShardRegistration& registration) const {
   store::PrefixEpochs lost_slices = epochs_;
   for (const auto& [id, slice] : state.slices) {
-    const auto entry = lost_slices.find(slice.prefix);
-    if (entry != lost_slices.end() && entry->second <= slice.epoch) lost_slices.erase(entry);
+    for (const Ipv4Prefix prefix : ListPrefixes(state, slice)) {
+      const auto entry = lost_slices.find(prefix);
+      if (entry != lost_slices.end() && entry->second <= slice.epoch) lost_slices.erase(entry);
+    }
   }
   registration.lost_timeout =
       longest_timeout_ > GetLongestTenantTimeout(state) ? longest_timeout_ : Duration();
@@ -67,7 +70,9 @@ absl::Status PrefixHistory::RecordSlices(const store::ClusterState& state) {
   if (!file_) return absl::OkStatus();
   store::PrefixEpochs epochs = epochs_;
   for (const auto& [id, slice] : state.slices) {
-    epochs[slice.prefix] = std::max(epochs[slice.prefix], slice.initial_epoch);
+    for (const Ipv4Prefix prefix : ListPrefixes(state, slice)) {
+      epochs[prefix] = std::max(epochs[prefix], slice.initial_epoch);
+    }
   }
   Duration timeout = GetLongestTenantTimeout(state);
   // An etcd that awaits its repair may lack the tenants too.

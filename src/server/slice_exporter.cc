@@ -139,6 +139,9 @@ std::map<Ipv4Prefix, uint32_t> SliceExporter::ComputeMetrics() const {
       metrics.try_emplace(addresses_.prefix, kMaxMetric);
       if (slice == first_slice) metrics[addresses_.prefix] = GetMetric(announcement);
       metrics[announcement.prefix] = GetMetric(announcement);
+      for (const Ipv4Prefix prefix : announcement.added_prefixes) {
+        metrics[prefix] = GetMetric(announcement);
+      }
       metrics[{addresses_.GetEndpoint(slice).address}] = GetMetric(announcement);
     }
   }

@@ -6,6 +6,7 @@
 
 #include "base/status.h"
 #include "placement/maglev.h"
+#include "store/address_queries.h"
 #include "store/keys.h"
 #include "store/queries.h"
 
@@ -127,6 +128,11 @@ struct SliceVersion {
 // Exceeds the version of every earlier slice with an address in `prefix`, whose routes may remain.
 // Routers rank routes by epoch, and a BGP fabric by generation.
 absl::StatusOr<SliceVersion> GetInitialVersion(const ClusterState& state, Ipv4Prefix prefix) {
+  for (const AddressBlock& block : GetAddressBlocks(state)) {
+    if (!block.prefix.Overlaps(prefix)) continue;
+    return MakeFailedPrecondition("prefix {} overlaps the added addresses {}", ToString(prefix),
+                                  ToString(block.prefix));
+  }
   SliceVersion version;
   for (const auto& [id, slice] : state.slices) {
     if (!slice.prefix.Overlaps(prefix)) continue;
@@ -155,7 +161,8 @@ Epoch GetLostEpoch(const ClusterState& state, Ipv4Prefix prefix) {
 bool LacksSeenSlice(const ClusterState& state, Ipv4Prefix prefix, const SeenSlices& seen_slices) {
   return std::ranges::any_of(seen_slices, [&](const auto& seen) {
     const SliceRecord* record = state.slices.Find(seen.second);
-    return seen.first.Overlaps(prefix) && (record == nullptr || record->prefix != seen.first);
+    return seen.first.Overlaps(prefix) &&
+           (record == nullptr || std::ranges::count(ListPrefixes(state, *record), seen.first) == 0);
   });
 }
 
@@ -206,6 +213,36 @@ absl::StatusOr<Transaction> PlanRegistration(const ClusterState& state,
   return transaction;
 }
 
+absl::StatusOr<std::vector<SliceRecord>> MakeSliceRecords(const ClusterState& state,
+                                                          Ipv4Prefix prefix, uint32_t count,
+                                                          const SeenSlices& seen_slices) {
+  ASSIGN_OR_RETURN(SliceVersion version, GetInitialVersion(state, prefix));
+  Epoch lost_epoch = GetLostEpoch(state, prefix);
+  if (LacksSeenSlice(state, prefix, seen_slices)) lost_epoch = std::max(lost_epoch, version.epoch);
+  // The store has then lost the prefix's last slices, whose flows may be live.
+  const bool has_lost_slices = lost_epoch >= version.epoch;
+  if (has_lost_slices) version.epoch = lost_epoch + 1;
+  // Two concurrent creations choose the same first id, so only one applies.
+  const uint32_t first_id =
+      state.slices.size() == 0 ? 0 : ToNumber(std::prev(state.slices.end())->first) + 1;
+  if (first_id + count > std::numeric_limits<uint16_t>::max()) {
+    return MakeFailedPrecondition("the cluster has used all {} slice ids", first_id);
+  }
+  SliceRecord record{
+      .prefix = {prefix.base, static_cast<uint8_t>(prefix.length + std::countr_zero(count))},
+      .generation = version.generation,
+      .epoch = version.epoch,
+      .initial_epoch = version.epoch};
+  std::vector<SliceRecord> records;
+  for (uint32_t index = 0; index < count; ++index) {
+    record.id = static_cast<SliceId>(first_id + index);
+    record.inherits_lost_flows = has_lost_slices || InheritsLostFlows(state, record.prefix);
+    records.push_back(record);
+    record.prefix.base.value += record.prefix.GetAddressCount();
+  }
+  return records;
+}
+
 absl::StatusOr<Transaction> PlanSliceCreation(const ClusterState& state, ShardId shard,
                                               int slice_count, const SeenSlices& seen_slices) {
   if (slice_count < 1 || slice_count > kMaxSliceCount ||
@@ -218,32 +255,15 @@ absl::StatusOr<Transaction> PlanSliceCreation(const ClusterState& state, ShardId
   if (GetMembership(state, shard) != Membership::kRemoved) return transaction;
 
   const Ipv4Prefix prefix = registration->prefix;
-  ASSIGN_OR_RETURN(SliceVersion version, GetInitialVersion(state, prefix));
-  Epoch lost_epoch = GetLostEpoch(state, prefix);
-  if (LacksSeenSlice(state, prefix, seen_slices)) lost_epoch = std::max(lost_epoch, version.epoch);
-  // The store has then lost the prefix's last slices, whose flows may be live.
-  const bool has_lost_slices = lost_epoch >= version.epoch;
-  if (has_lost_slices) version.epoch = lost_epoch + 1;
   const uint32_t count = std::min<uint64_t>(slice_count, prefix.GetAddressCount());
-  // Two concurrent creations choose the same first id, so only one applies.
-  const uint32_t first_id =
-      state.slices.size() == 0 ? 0 : ToNumber(std::prev(state.slices.end())->first) + 1;
-  if (first_id + count > std::numeric_limits<uint16_t>::max()) {
-    return MakeFailedPrecondition("the cluster has used all {} slice ids", first_id);
-  }
-  SliceRecord record{
-      .prefix = {prefix.base, static_cast<uint8_t>(prefix.length + std::countr_zero(count))},
-      .native_shard = shard,
-      .generation = version.generation,
-      .epoch = version.epoch,
-      .owner = {shard, registration->incarnation},
-      .initial_epoch = version.epoch};
-  for (uint32_t index = 0; index < count; ++index) {
-    record.id = static_cast<SliceId>(first_id + index);
-    record.inherits_lost_flows = has_lost_slices || InheritsLostFlows(state, record.prefix);
+  ASSIGN_OR_RETURN(std::vector<SliceRecord> records,
+                   MakeSliceRecords(state, prefix, count, seen_slices));
+  for (SliceRecord& record : records) {
+    record.native_shard = shard;
+    record.owner = {shard, registration->incarnation};
     AddCompareAndSwap(transaction, record, 0);
-    record.prefix.base.value += record.prefix.GetAddressCount();
   }
+  transaction.conditions.push_back({GetAddressPoolKey(), GetAddressPoolRevision(state)});
   transaction.conditions.push_back({GetRegistrationKey(shard), registration->revision});
   UpdateIntent(state, shard, transaction, ActivateIntent);
   return transaction;

@@ -23,9 +23,15 @@ absl::StatusOr<Transaction> PlanRegistration(const ClusterState& state,
 // Slices that some node has seen in a placement map.
 using SeenSlices = std::set<std::pair<Ipv4Prefix, SliceId>>;
 
+// Cuts `prefix` into the records of `count` new slices with the next free ids, without owners.
+// `count` is a power of two. Fails if an address is in use. The slices inherit lost flows if the
+// store lacks a slice of `prefix` which `seen_slices` or a shard's disk has.
+absl::StatusOr<std::vector<SliceRecord>> MakeSliceRecords(const ClusterState& state,
+                                                          Ipv4Prefix prefix, uint32_t count,
+                                                          const SeenSlices& seen_slices);
+
 // The first step of adding a registered shard: makes it a member, and splits its prefix into
-// `slice_count` slices (a power of two; fewer if there are fewer addresses) that it owns. They
-// start closed if the store lacks a slice of that prefix which `seen_slices` or a shard's disk has.
+// `slice_count` slices (a power of two; fewer if there are fewer addresses) that it owns.
 // `seen_slices` must have been read before `state`.
 absl::StatusOr<Transaction> PlanSliceCreation(const ClusterState& state, ShardId shard,
                                               int slice_count = kDefaultSliceCount,

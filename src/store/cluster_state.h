@@ -6,6 +6,7 @@
 #include "absl/container/btree_map.h"
 #include "placement/placement_map.h"
 #include "store/access_records.h"
+#include "store/address_records.h"
 #include "store/record_table.h"
 #include "store/records.h"
 #include "store/slice_record.h"
@@ -24,6 +25,8 @@ struct ClusterState {
   RecordTable<SliceRecord> slices;  // Includes removed slices.
   RecordTable<TenantRecord> tenants;
   RecordTable<ReleaseRecord> releases;
+  RecordTable<AddressPool> address_pools;
+  RecordTable<AddressRecord> addresses;
   VmTable vms;
   ReservationTable reservations;
   RecordTable<HostRecord> hosts;    // Includes removed hosts.

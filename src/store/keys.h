@@ -14,9 +14,11 @@ inline constexpr std::string_view kIntentKeyPrefix = "/shardnat/intents/";
 inline constexpr std::string_view kSliceKeyPrefix = "/shardnat/slices/";
 inline constexpr std::string_view kReleaseKeyPrefix = "/shardnat/releases/";
 inline constexpr std::string_view kHostKeyPrefix = "/shardnat/hosts/";
+inline constexpr std::string_view kAddressPoolKeyPrefix = "/shardnat/address_pools/";
 // These must sort last, in this order, so that one range can list everything else.
 inline constexpr std::string_view kTenantKeyPrefix = "/shardnat/tenants/";
 inline constexpr std::string_view kTokenKeyPrefix = "/shardnat/tokens/";
+inline constexpr std::string_view kAddressKeyPrefix = "/shardnat/used_addresses/";
 inline constexpr std::string_view kReservationKeyPrefix = "/shardnat/vm_addresses/";
 inline constexpr std::string_view kVmPageKeyPrefix = "/shardnat/vms/";
 

@@ -38,7 +38,8 @@ std::vector<ShardId> ListOtherAvailableShards(const ClusterState& state, ShardId
 std::vector<SliceRecord> GetNativeSlices(const ClusterState& state, ShardId shard) {
   std::vector<SliceRecord> slices;
   for (const auto& [id, record] : state.slices) {
-    if (record.native_shard == shard && !record.removed) slices.push_back(record);
+    if (record.native_shard == shard && !record.removed && !record.IsGroup())
+      slices.push_back(record);
   }
   return slices;
 }

@@ -1,8 +1,9 @@
-// The encoding of the records of records.h, slice_record.h, vm_records.h and access_records.h.
+// The encoding of all records.
 
 #include "base/status.h"
 #include "placement/map_codec.h"
 #include "store/access_records.h"
+#include "store/address_records.h"
 #include "store/keys.h"
 #include "store/records.h"
 #include "store/records.pb.h"
@@ -78,6 +79,24 @@ ReplicaId DecodeReplica(const proto::Replica& message) {
   return {static_cast<ShardId>(message.shard()), message.incarnation()};
 }
 
+void EncodeTenantAddresses(const TenantAddresses& addresses, proto::TenantAddresses& message) {
+  message.set_generation(addresses.generation);
+  message.set_map_version(addresses.map_version);
+  for (const auto& [address, group] : addresses.usable) {
+    message.add_addresses(address.value);
+    message.add_groups(ToNumber(group));
+  }
+}
+
+TenantAddresses DecodeTenantAddresses(const proto::TenantAddresses& message) {
+  TenantAddresses addresses{message.generation(), message.map_version()};
+  for (int index = 0; index < message.addresses_size(); ++index) {
+    addresses.usable.push_back(
+        {{message.addresses(index)}, static_cast<SliceId>(message.groups(index))});
+  }
+  return addresses;
+}
+
 struct TimeoutField {
   std::optional<Duration> TenantSettings::*member;
   bool (proto::Tenant::*is_present)() const;
@@ -116,11 +135,13 @@ Transaction::Write EncodeRecord(const SliceRecord& record) {
   message.set_reset_count(record.reset_count);
   message.set_removed(record.removed);
   message.set_inherits_lost_flows(record.inherits_lost_flows);
+  message.set_kind(static_cast<proto::Slice::Kind>(record.kind));
   return MakeWrite(GetSliceKey(record.id), message.SerializeAsString());
 }
 
 absl::StatusOr<SliceRecord> DecodeSliceRecord(const KeyValue& entry) {
   ASSIGN_OR_RETURN(const auto message, DecodeMessage<proto::Slice>(entry));
+  if (!proto::Slice::Kind_IsValid(message.kind())) return MakeMalformedError(entry);
   SliceRecord record{.id = static_cast<SliceId>(message.id()),
                      .prefix = DecodePrefix(message.prefix()),
                      .native_shard = static_cast<ShardId>(message.native_shard()),
@@ -131,6 +152,7 @@ absl::StatusOr<SliceRecord> DecodeSliceRecord(const KeyValue& entry) {
                      .reset_count = message.reset_count(),
                      .removed = message.removed(),
                      .inherits_lost_flows = message.inherits_lost_flows(),
+                     .kind = static_cast<SliceKind>(message.kind()),
                      .revision = entry.revision};
   if (message.has_buddy()) record.buddy = DecodeReplica(message.buddy());
   return record;
@@ -216,6 +238,9 @@ Transaction::Write EncodeRecord(const TenantRecord& record) {
   for (const TimeoutField& field : kTimeoutFields) {
     if (const auto& timeout = settings.*field.member) (message.*field.set)(timeout->count());
   }
+  if (record.addresses.generation != 0) {
+    EncodeTenantAddresses(record.addresses, *message.mutable_addresses());
+  }
   return MakeWrite(GetTenantKey(record.id), message.SerializeAsString());
 }
 
@@ -227,7 +252,11 @@ absl::StatusOr<TenantRecord> DecodeTenantRecord(const KeyValue& entry) {
   for (const TimeoutField& field : kTimeoutFields) {
     if ((message.*field.is_present)()) settings.*field.member = Duration((message.*field.get)());
   }
-  return TenantRecord{TenantId{message.id()}, message.generation(), settings, entry.revision};
+  if (message.addresses().addresses_size() != message.addresses().groups_size()) {
+    return MakeMalformedError(entry);
+  }
+  return TenantRecord{TenantId{message.id()}, message.generation(), settings, entry.revision,
+                      DecodeTenantAddresses(message.addresses())};
 }
 
 Transaction::Write EncodeRecord(const ReleaseRecord& record) {
@@ -244,6 +273,64 @@ absl::StatusOr<ReleaseRecord> DecodeReleaseRecord(const KeyValue& entry) {
                        .map_version = message.map_version(),
                        .buckets = {message.buckets().begin(), message.buckets().end()},
                        .revision = entry.revision};
+}
+
+std::string GetAddressPoolKey() { return MakeKey(kAddressPoolKeyPrefix, PoolId{}); }
+
+Transaction::Write EncodeRecord(const AddressPool& record) {
+  proto::AddressPool message;
+  message.set_generation(record.generation);
+  for (const auto& [prefix, group] : record.blocks) {
+    proto::AddressPool::Block& block = *message.add_blocks();
+    EncodePrefix(prefix, *block.mutable_prefix());
+    block.set_group(ToNumber(group));
+  }
+  return MakeWrite(GetAddressPoolKey(), message.SerializeAsString());
+}
+
+absl::StatusOr<AddressPool> DecodeAddressPool(const KeyValue& entry) {
+  ASSIGN_OR_RETURN(const auto message, DecodeMessage<proto::AddressPool>(entry));
+  AddressPool pool{.generation = message.generation(), .revision = entry.revision};
+  for (const proto::AddressPool::Block& block : message.blocks()) {
+    if (block.prefix().length() > 32) return MakeMalformedError(entry);
+    pool.blocks.push_back({DecodePrefix(block.prefix()), static_cast<SliceId>(block.group())});
+  }
+  return pool;
+}
+
+std::string GetAddressKey(Ipv4Address address) {
+  return MakeKey(kAddressKeyPrefix, ToAddressId(address));
+}
+
+Transaction::Write EncodeRecord(const AddressRecord& record) {
+  proto::Address message;
+  message.set_address(ToNumber(record.id));
+  message.set_generation(record.generation);
+  message.set_drained(record.is_drained);
+  message.set_emptying(record.is_emptying);
+  message.set_tenant_generation(record.tenant_generation);
+  for (const Allocation& allocation : record.allocations) {
+    proto::Address::Allocation& encoded = *message.add_allocations();
+    encoded.set_tenant(ToNumber(allocation.tenant));
+    encoded.set_start_time_us(allocation.start_time_us);
+    encoded.set_release_time_us(allocation.release_time_us);
+  }
+  return MakeWrite(GetAddressKey(ToAddress(record.id)), message.SerializeAsString());
+}
+
+absl::StatusOr<AddressRecord> DecodeAddressRecord(const KeyValue& entry) {
+  ASSIGN_OR_RETURN(const auto message, DecodeMessage<proto::Address>(entry));
+  AddressRecord record{.id = AddressId{message.address()},
+                       .generation = message.generation(),
+                       .is_drained = message.drained(),
+                       .is_emptying = message.emptying(),
+                       .tenant_generation = message.tenant_generation(),
+                       .revision = entry.revision};
+  for (const proto::Address::Allocation& allocation : message.allocations()) {
+    record.allocations.push_back(
+        {TenantId{allocation.tenant()}, allocation.start_time_us(), allocation.release_time_us()});
+  }
+  return record;
 }
 
 std::string GetTokenKey(TokenId id) { return MakeKey(kTokenKeyPrefix, id); }

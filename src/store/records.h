@@ -80,12 +80,29 @@ struct TenantSettings {
   bool operator==(const TenantSettings&) const = default;
 };
 
+struct DedicatedAddress {
+  Ipv4Address address;
+  SliceId group{};
+
+  bool operator==(const DedicatedAddress&) const = default;
+};
+
+// The only addresses that a tenant's new flows may get. Without any, it uses the shared ones.
+struct TenantAddresses {
+  uint64_t generation = 0;     // Rises like AddressRecord::generation; 0 if it never had any.
+  MapVersion map_version = 0;  // A version of the map that has every group of `usable`.
+  std::vector<DedicatedAddress> usable{};
+
+  bool operator==(const TenantAddresses&) const = default;
+};
+
 struct TenantRecord {
   TenantId id{};
   uint64_t generation = 0;
   TenantSettings settings;
 
   Revision revision = 0;
+  TenantAddresses addresses{};
 
   bool operator==(const TenantRecord&) const = default;
 };

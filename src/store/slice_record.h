@@ -16,11 +16,21 @@ struct ReplicaId {
   auto operator<=>(const ReplicaId&) const = default;
 };
 
+// An address group is a slice with addresses of the AddressPool. It outlives every shard: a drain
+// hands it over with its sessions.
+enum class SliceKind : uint8_t {
+  kNative,  // A part of its native shard's prefix.
+  kSharedGroup,
+  kDedicatedGroup,  // The home of no bucket. Flows reach it by referral.
+};
+
 // Names the replicas that hold every session of a slice. It changes only by compare-and-swap.
 struct SliceRecord {
+  bool IsGroup() const { return kind != SliceKind::kNative; }
+
   SliceId id{};
-  Ipv4Prefix prefix;
-  ShardId native_shard{};
+  Ipv4Prefix prefix;       // Of a group, the first block, which also names it.
+  ShardId native_shard{};  // Its owner while that shard is active and healthy.
   // Increases with every write. Unlike the revision, it is comparable across a restore of the
   // store.
   uint64_t generation = 0;
@@ -34,6 +44,7 @@ struct SliceRecord {
   bool removed = false;      // The record remains so that a later slice gets a higher epoch.
   // A removed slice with these addresses may have left live flows. On a removed slice, it did.
   bool inherits_lost_flows = false;
+  SliceKind kind = SliceKind::kNative;
 
   Revision revision = 0;  // Of the key; not part of the value.
 

@@ -6,6 +6,15 @@
 #include "wire/published_state.pb.h"
 
 namespace shardnat::wire {
+namespace {
+
+std::optional<Ipv4Prefix> DecodeAnnouncedPrefix(uint32_t base, uint32_t length) {
+  const Ipv4Prefix prefix{{base}, static_cast<uint8_t>(length)};
+  if (length > 32 || base % prefix.GetAddressCount() != 0) return std::nullopt;
+  return prefix;
+}
+
+}  // namespace
 
 std::string EncodeState(const ShardState& state) {
   proto::ShardState message;
@@ -20,6 +29,11 @@ std::string EncodeState(const ShardState& state) {
     entry.set_has_lease(announcement.has_lease);
     entry.set_generation(announcement.generation);
     entry.set_lease_ms(announcement.lease / 1ms);
+    for (const Ipv4Prefix prefix : announcement.added_prefixes) {
+      proto::Announcement::Prefix& added = *entry.add_added_prefixes();
+      added.set_base(prefix.base.value);
+      added.set_length(prefix.length);
+    }
   }
   std::string& bitmap = *message.mutable_map_slice_bitmap();
   for (const SliceId slice : state.map_slices) {
@@ -42,14 +56,16 @@ std::optional<ShardState> DecodeShardState(Bytes bytes) {
   if (!message.ParseFromArray(bytes.data(), bytes.size())) return std::nullopt;
   ShardState state{message.map_version()};
   for (const proto::Announcement& entry : message.announcements()) {
-    const Ipv4Prefix prefix{{entry.prefix_base()}, static_cast<uint8_t>(entry.prefix_length())};
-    if (entry.slice() >= UINT16_MAX || entry.prefix_length() > 32 ||
-        prefix.base.value % prefix.GetAddressCount() != 0) {
-      return std::nullopt;
-    }
-    state.announcements.push_back({static_cast<SliceId>(entry.slice()), prefix, entry.epoch(),
+    const auto prefix = DecodeAnnouncedPrefix(entry.prefix_base(), entry.prefix_length());
+    if (entry.slice() >= UINT16_MAX || !prefix) return std::nullopt;
+    state.announcements.push_back({static_cast<SliceId>(entry.slice()), *prefix, entry.epoch(),
                                    entry.is_backup() ? RouteRole::kBackup : RouteRole::kOwner,
                                    entry.generation(), entry.has_lease(), entry.lease_ms() * 1ms});
+    for (const proto::Announcement::Prefix& added : entry.added_prefixes()) {
+      const auto added_prefix = DecodeAnnouncedPrefix(added.base(), added.length());
+      if (!added_prefix) return std::nullopt;
+      state.announcements.back().added_prefixes.push_back(*added_prefix);
+    }
   }
   const Bytes bitmap = AsBytes(message.map_slice_bitmap());
   for (size_t slice = 0; slice < std::min<size_t>(bitmap.size() * CHAR_BIT, UINT16_MAX); ++slice) {

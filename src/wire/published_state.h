@@ -34,6 +34,8 @@ struct Announcement {
   uint32_t generation = 0;  // Of the slice record that the announcer knows.
   bool has_lease = true;    // Otherwise a packet only makes the announcer take over.
   Duration lease{};         // The longest that its fast path translates after its worker stops.
+  // The further prefixes of an address group. The list of one slice only grows.
+  std::vector<Ipv4Prefix> added_prefixes{};
 
   bool operator==(const Announcement&) const = default;
 };

@@ -1,0 +1,371 @@
+#include "store/address_actions.h"
+
+#include <algorithm>
+#include <bit>
+#include <map>
+#include <set>
+#include <tuple>
+
+#include "base/status.h"
+#include "placement/maglev.h"
+#include "store/address_queries.h"
+#include "store/keys.h"
+#include "store/queries.h"
+
+namespace shardnat::store {
+namespace {
+
+// A new group takes three of the 128 operations of a transaction.
+constexpr size_t kMaxBlocksPerAddition = 32;
+// Each block is a route.
+constexpr size_t kMinBlockSize = 4;
+
+bool IsAdded(const ClusterState& state, Ipv4Prefix prefix, SliceKind kind) {
+  uint64_t count = 0;
+  for (const AddressBlock& block : GetAddressBlocks(state)) {
+    const SliceRecord* group = state.slices.Find(block.group);
+    if (!block.prefix.Overlaps(prefix) || group == nullptr || group->kind != kind) continue;
+    count += std::min(block.prefix.GetAddressCount(), prefix.GetAddressCount());
+  }
+  return count == prefix.GetAddressCount();
+}
+
+// A shared group carries as much traffic as a shard's slice with as many addresses.
+size_t GetTargetGroupCount(SliceKind kind, size_t shard_count) {
+  const size_t count_per_shard = kind == SliceKind::kSharedGroup ? kDefaultSliceCount : 1;
+  return std::min(count_per_shard * shard_count, kMaxGroupCount / 2);
+}
+
+// The groups of one kind during an addition.
+class GroupSizes {
+ public:
+  GroupSizes(const ClusterState& state, SliceKind kind) {
+    for (const auto& [prefix, id] : GetAddressBlocks(state)) {
+      const SliceRecord* group = state.slices.Find(id);
+      if (group == nullptr || group->kind != kind) continue;
+      ranks_[id] = {MayHaveLostFlows(state, *group), ranks_[id].second + prefix.GetAddressCount()};
+    }
+  }
+
+  size_t GetGroupCount() const { return ranks_.size(); }
+  void AddBlock(const AddressBlock& block) {
+    ranks_[block.group].second += block.prefix.GetAddressCount();
+  }
+  // The smallest group with room for `prefix`. One that may be closed comes last.
+  std::optional<SliceId> FindGroup(Ipv4Prefix prefix) const {
+    std::optional<SliceId> best;
+    for (const auto& [id, rank] : ranks_) {
+      if (rank.second + prefix.GetAddressCount() > kMaxAddressesPerGroup) continue;
+      if (!best || rank < ranks_.at(*best)) best = id;
+    }
+    return best;
+  }
+
+ private:
+  std::map<SliceId, std::pair<bool, uint64_t>> ranks_;  // May be closed; the address count.
+};
+
+// Returns the owners of `count` new groups. Equal ones are adjacent, so that one shard's groups get
+// consecutive ids, and with them different workers.
+std::vector<ShardId> ChooseOwners(const ClusterState& state, std::span<const ShardId> shards,
+                                  size_t count) {
+  std::multiset<ShardId> natives;
+  for (const auto& [id, slice] : state.slices) {
+    if (slice.IsGroup()) natives.insert(slice.native_shard);
+  }
+  std::vector<ShardId> owners;
+  while (owners.size() < count) {
+    owners.push_back(std::ranges::min(shards, {}, [&](ShardId id) { return natives.count(id); }));
+    natives.insert(owners.back());
+  }
+  std::ranges::sort(owners);
+  return owners;
+}
+
+absl::Status AddGroups(const ClusterState& state, std::span<const ShardId> shards,
+                       std::vector<SliceRecord> groups, Transaction& transaction) {
+  const std::vector<ShardId> owners = ChooseOwners(state, shards, groups.size());
+  for (size_t index = 0; index < groups.size(); ++index) {
+    const ShardId owner = owners[index];
+    const ShardRegistration* registration = state.registrations.Find(owner);
+    if (registration == nullptr || GetMembership(state, owner) != Membership::kActive) {
+      return MakeError(absl::StatusCode::kAborted, "{} is no longer active", ToString(owner));
+    }
+    groups[index].native_shard = owner;
+    groups[index].owner = {owner, registration->incarnation};
+    AddCompareAndSwap(transaction, groups[index], 0);
+    transaction.conditions.push_back({GetIntentKey(owner), state.intents.Find(owner)->revision});
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<const SliceRecord*> FindAddress(const ClusterState& state, Ipv4Address address) {
+  if (const SliceRecord* slice = FindSliceOfAddress(state, address)) return slice;
+  return MakeError(absl::StatusCode::kNotFound,
+                   "{} is not a public address of the cluster; see `shardnat address list`",
+                   ToString(address));
+}
+
+void AddAddressWrite(AddressRecord record, uint64_t now_us, Transaction& transaction) {
+  record.generation = std::max(record.generation + 1, now_us);
+  AddCompareAndSwap(transaction, record, record.revision);
+}
+
+// Writes the `changed` addresses of `tenant`, and its record, which thus orders all such changes.
+absl::StatusOr<Transaction> PlanTenantChange(const ClusterState& state, TenantId tenant,
+                                             std::vector<AddressRecord> changed, uint64_t now_us) {
+  const TenantRecord* current = state.tenants.Find(tenant);
+  TenantRecord record = current == nullptr ? TenantRecord{.id = tenant} : *current;
+  ++record.generation;
+  record.addresses = {.generation = std::max(record.addresses.generation + 1, now_us),
+                      .map_version = placement::GetVersion(state.map)};
+  RecordTable<AddressRecord> addresses = state.addresses;
+  addresses.Put(changed);
+  bool has_address = false;
+  for (const auto& [id, address] : addresses) {
+    if (!address.IsAllocated() || address.GetTenant() != tenant) continue;
+    has_address = true;
+    if (address.is_drained) continue;
+    ASSIGN_OR_RETURN(const SliceRecord* group, FindAddress(state, ToAddress(id)));
+    record.addresses.usable.push_back({ToAddress(id), group->id});
+  }
+  if (has_address && record.addresses.usable.empty()) {
+    return MakeFailedPrecondition(
+        "tenant {0} would have only drained addresses, and could open no connection; first run "
+        "`shardnat address allocate --tenant {0}`, or release the drained ones",
+        ToNumber(tenant));
+  }
+  Transaction transaction;
+  for (AddressRecord& address : changed) {
+    address.tenant_generation = record.addresses.generation;
+    AddAddressWrite(address, now_us, transaction);
+  }
+  AddCompareAndSwap(transaction, record, record.revision);
+  return transaction;
+}
+
+// Chooses the addresses of one allocation.
+class AddressChooser {
+ public:
+  AddressChooser(const ClusterState& state, TenantId tenant) {
+    VisitAddresses(state, [&](Ipv4Address address, const SliceRecord& slice) {
+      if (slice.kind != SliceKind::kDedicatedGroup) return;
+      const AddressRecord record = GetAddressRecord(state, address);
+      Group& group = groups_[slice.id];
+      group.may_be_closed = MayHaveLostFlows(state, slice);
+      group.has_tenant |= record.IsAllocated() && record.GetTenant() == tenant;
+      group.allocated_count += record.IsAllocated() ? 1 : 0;
+      if (GetAddressState(state, slice, record) != AddressState::kFree) return;
+      ++group.free_count;
+      free_.push_back({record.allocations.empty() ? 0 : record.allocations.back().release_time_us,
+                       address, &group});
+    });
+  }
+
+  size_t GetFreeCount() const { return free_.size(); }
+
+  // `remaining_count` includes this address, and is at most GetFreeCount().
+  Ipv4Address TakeAddress(size_t remaining_count) {
+    const auto best = std::ranges::min_element(free_, {}, [&](const FreeAddress& candidate) {
+      const Group& group = *candidate.group;
+      return std::tuple(group.may_be_closed, candidate.release_time_us, !group.has_tenant,
+                        group.free_count < remaining_count, group.allocated_count);
+    });
+    const FreeAddress taken = *best;
+    free_.erase(best);
+    taken.group->has_tenant = true;
+    ++taken.group->allocated_count;
+    --taken.group->free_count;
+    return taken.address;
+  }
+
+ private:
+  struct Group {
+    bool may_be_closed = false;
+    bool has_tenant = false;
+    size_t allocated_count = 0;
+    size_t free_count = 0;
+  };
+  struct FreeAddress {
+    uint64_t release_time_us = 0;
+    Ipv4Address address;
+    Group* group = nullptr;
+  };
+
+  std::map<SliceId, Group> groups_;
+  std::vector<FreeAddress> free_;
+};
+
+// The added condition keeps two concurrent drains from each relying on the other's address.
+absl::Status RequireOtherSharedAddress(const ClusterState& state, Ipv4Address drained_address,
+                                       Transaction& transaction) {
+  std::optional<AddressRecord> other;
+  VisitAddresses(state, [&](Ipv4Address address, const SliceRecord& slice) {
+    const placement::SliceEntry* entry = state.map ? state.map->FindSlice(slice.id) : nullptr;
+    if (other || address == drained_address || entry == nullptr || entry->weight == 0) return;
+    const AddressRecord record = GetAddressRecord(state, address);
+    if (GetAddressState(state, slice, record) == AddressState::kActive) other = record;
+  });
+  if (!other) {
+    return MakeFailedPrecondition(
+        "{} is the last shared address that takes new flows; add or undrain another one first",
+        ToString(drained_address));
+  }
+  transaction.conditions.push_back({GetAddressKey(ToAddress(other->id)), other->revision});
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<Transaction> PlanAddressAddition(const ClusterState& state, Ipv4Prefix prefix,
+                                                SliceKind kind, std::span<const ShardId> shards,
+                                                const SeenSlices& seen_slices) {
+  if (prefix.length < kMinAddedPrefixLength) {
+    return MakeInvalidArgument("prefix {} is larger than a /{}; add it in parts", ToString(prefix),
+                               kMinAddedPrefixLength);
+  }
+  Transaction transaction;
+  if (IsAdded(state, prefix, kind)) return transaction;
+  if (!state.map || shards.size() < 2) {
+    return MakeFailedPrecondition(
+        "addresses need an owner and a buddy, but the number of running, active shards is {}",
+        state.map ? shards.size() : 0);
+  }
+  const size_t target_count = GetTargetGroupCount(kind, shards.size());
+  const size_t block_count =
+      std::max<size_t>({1, prefix.GetAddressCount() / kMaxAddressesPerGroup,
+                        std::bit_floor(std::min({target_count, kMaxBlocksPerAddition,
+                                                 prefix.GetAddressCount() / kMinBlockSize}))});
+  ASSIGN_OR_RETURN(std::vector<SliceRecord> parts,
+                   MakeSliceRecords(state, prefix, block_count, seen_slices));
+  const SliceId first_id = parts.front().id;
+
+  const AddressPool* current = state.address_pools.Find({});
+  AddressPool pool = current == nullptr ? AddressPool() : *current;
+  GroupSizes sizes(state, kind);
+  std::vector<SliceRecord> groups;
+  for (SliceRecord& part : parts) {
+    // Only a new slice can keep its ports from the flows of an earlier one.
+    const bool needs_group = part.initial_epoch > 1 || sizes.GetGroupCount() < target_count;
+    std::optional<SliceId> group = needs_group ? std::nullopt : sizes.FindGroup(part.prefix);
+    if (!group) {
+      group = part.id = static_cast<SliceId>(ToNumber(first_id) + groups.size());
+      part.kind = kind;
+      groups.push_back(part);
+    }
+    sizes.AddBlock(pool.blocks.emplace_back(AddressBlock{part.prefix, *group}));
+  }
+  if (sizes.GetGroupCount() > kMaxGroupCount || pool.blocks.size() > kMaxBlockCount) {
+    return MakeFailedPrecondition(
+        "with {} the cluster would have {} address groups of that kind and {} blocks; the limits "
+        "are {} and {}",
+        ToString(prefix), sizes.GetGroupCount(), pool.blocks.size(), kMaxGroupCount,
+        kMaxBlockCount);
+  }
+  RETURN_IF_ERROR(AddGroups(state, shards, std::move(groups), transaction));
+  // A concurrent creation of a shard's slices could overlap `prefix`.
+  if (transaction.writes.empty()) transaction.conditions.push_back({GetSliceKey(first_id), 0});
+  std::ranges::sort(pool.blocks);
+  ++pool.generation;
+  AddCompareAndSwap(transaction, pool, pool.revision);
+  return transaction;
+}
+
+absl::StatusOr<Transaction> PlanAddressActivation(const ClusterState& state, Ipv4Prefix prefix) {
+  if (!state.map) return MakeFailedPrecondition("the cluster has no shard");
+  std::map<SliceId, placement::SliceEntry> entries;
+  for (const placement::SliceEntry& entry : state.map->slices()) entries[entry.id] = entry;
+  for (const AddressBlock& block : GetAddressBlocks(state)) {
+    const SliceRecord* group = state.slices.Find(block.group);
+    if (!block.prefix.Overlaps(prefix) || group == nullptr) continue;
+    placement::SliceEntry& entry =
+        entries.try_emplace(group->id, placement::SliceEntry{group->id, group->prefix})
+            .first->second;
+    if (!entry.Contains(block.prefix.base)) entry.added_prefixes.push_back(block.prefix);
+    entry.weight = group->kind == SliceKind::kSharedGroup ? entry.GetAddressCount() : 0;
+  }
+  std::vector<placement::SliceEntry> slices;
+  slices.reserve(entries.size());
+  for (const auto& [id, entry] : entries) slices.push_back(entry);
+  Transaction transaction;
+  if (slices == state.map->contents().slices) return transaction;
+  ASSIGN_OR_RETURN(const auto map, placement::CreateNextMap(*state.map, std::move(slices)));
+  AddCompareAndSwap(transaction, *map, state.map_revision);
+  return transaction;
+}
+
+std::vector<Ipv4Address> ListAllocatedAddresses(const ClusterState& state, TenantId tenant) {
+  std::vector<Ipv4Address> addresses;
+  for (const auto& [id, record] : state.addresses) {
+    if (record.IsAllocated() && record.GetTenant() == tenant) addresses.push_back(ToAddress(id));
+  }
+  return addresses;
+}
+
+absl::StatusOr<Transaction> PlanAllocation(const ClusterState& state, TenantId tenant,
+                                           size_t total_count, uint64_t now_us) {
+  if (total_count > kMaxAddressesPerTenant) {
+    return MakeInvalidArgument("tenant {} would have {} addresses; the limit is {}",
+                               ToNumber(tenant), total_count, kMaxAddressesPerTenant);
+  }
+  const size_t current_count = ListAllocatedAddresses(state, tenant).size();
+  if (current_count >= total_count) return Transaction();
+  const size_t count = total_count - current_count;
+  AddressChooser chooser(state, tenant);
+  if (chooser.GetFreeCount() < count) {
+    return MakeFailedPrecondition(
+        "the allocation needs {} free dedicated addresses, and the cluster has {}; run `shardnat "
+        "address add PREFIX --dedicated`",
+        count, chooser.GetFreeCount());
+  }
+  std::vector<AddressRecord> records;
+  while (records.size() < count) {
+    AddressRecord record = GetAddressRecord(state, chooser.TakeAddress(count - records.size()));
+    std::vector<Allocation>& history = record.allocations;
+    // The history stays ordered if this machine's clock is behind.
+    const uint64_t start_time_us = std::max(now_us, record.generation + 1);
+    if (history.size() == kMaxAllocationHistorySize) history.erase(history.begin());
+    history.push_back({tenant, start_time_us});
+    records.push_back(std::move(record));
+  }
+  return PlanTenantChange(state, tenant, std::move(records), now_us);
+}
+
+absl::StatusOr<Transaction> PlanAddressRelease(const ClusterState& state, TenantId tenant,
+                                               Ipv4Address address, uint64_t now_us) {
+  AddressRecord record = GetAddressRecord(state, address);
+  if (!record.IsAllocated() || record.GetTenant() != tenant) return Transaction();
+  record.allocations.back().release_time_us = std::max(now_us, record.generation + 1);
+  record.is_emptying = true;
+  return PlanTenantChange(state, tenant, {record}, now_us);
+}
+
+absl::StatusOr<Transaction> PlanAddressDrain(const ClusterState& state, Ipv4Address address,
+                                             bool is_drained, uint64_t now_us) {
+  ASSIGN_OR_RETURN(const SliceRecord* slice, FindAddress(state, address));
+  AddressRecord record = GetAddressRecord(state, address);
+  Transaction transaction;
+  if (std::exchange(record.is_drained, is_drained) == is_drained) return transaction;
+  if (record.IsAllocated()) {
+    record.is_emptying = is_drained;
+    return PlanTenantChange(state, record.allocations.back().tenant, {record}, now_us);
+  }
+  if (slice->kind != SliceKind::kDedicatedGroup) {
+    record.is_emptying = is_drained;
+    if (is_drained) RETURN_IF_ERROR(RequireOtherSharedAddress(state, address, transaction));
+  }
+  AddAddressWrite(record, now_us, transaction);
+  return transaction;
+}
+
+Transaction PlanEmptyAddress(AddressRecord record) {
+  // A restored store can repeat a revision.
+  Transaction transaction{.conditions = {{GetAddressKey(ToAddress(record.id)), record.revision,
+                                          EncodeRecord(record).value}}};
+  record.is_emptying = false;
+  ++record.generation;
+  transaction.writes.push_back(EncodeRecord(record));
+  return transaction;
+}
+
+}  // namespace shardnat::store
