@@ -254,7 +254,9 @@ absl::StatusOr<store::ClusterStatePointer> Client::ApplyChange(
     const Planner& planner, Duration timeout, const std::vector<std::string>& extra_keys) {
   const Time deadline = Time::clock::now() + timeout;
   std::vector<KeyRange> ranges = {GetKeyRange(ListingScope::kWithoutTenants)};
-  for (const std::string& key : extra_keys) ranges.push_back({key, key + '\0'});
+  for (const std::string& key : extra_keys) {
+    ranges.push_back(key.ends_with('/') ? MakePrefixRange(key) : KeyRange{key, key + '\0'});
+  }
   store::ClusterStatePointer state;
   const auto attempt_change = [&]() -> absl::Status {
     store::ClusterStateBuilder builder;

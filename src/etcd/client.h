@@ -62,7 +62,8 @@ class Client {
                                                    Duration timeout);
 
   // Blocks while it reads the state, plans and submits, until the transaction applies or `planner`
-  // fails. The state has only ListingScope::kWithoutTenants and the records of `extra_keys`.
+  // fails. The state has only ListingScope::kWithoutTenants and the records of `extra_keys`,
+  // where one that ends in a slash stands for all keys with that prefix.
   // Returns the state that it planned from, with the change applied.
   absl::StatusOr<store::ClusterStatePointer> ApplyChange(
       const Planner& planner, Duration timeout = 10s,

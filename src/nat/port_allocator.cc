@@ -71,19 +71,24 @@ void PortAllocator::SetEnabled(Ipv4Address address, bool is_enabled) {
   }
 }
 
-void PortAllocator::SetTenantAddresses(TenantId tenant, std::span<const Ipv4Address> addresses) {
-  tenant_addresses_.erase(tenant);
-  if (addresses.empty()) return;
+void PortAllocator::AddTenantAddress(TenantId tenant, Ipv4Address address) {
+  const uint32_t index = ports_.FindAddressIndex(address).value();
   std::vector<uint32_t>& indexes = tenant_addresses_[tenant];
-  for (const Ipv4Address address : addresses) {
-    indexes.push_back(ports_.FindAddressIndex(address).value());
-  }
-  std::ranges::sort(indexes);
+  indexes.insert(std::ranges::lower_bound(indexes, index), index);
 }
 
-bool PortAllocator::MayUseAddress(TenantId tenant, Ipv4Address address) const {
-  return std::ranges::binary_search(GetUsableAddresses(tenant),
-                                    ports_.FindAddressIndex(address).value());
+double PortAllocator::GetMaxTenantUtilization() const {
+  double utilization = 0;
+  for (const auto& [tenant, indexes] : tenant_addresses_) {
+    PortUsage usage;
+    for (const uint32_t index : indexes) {
+      usage.total_count += ports_.GetPortsPerAddress();
+      if (full_quarantine_deadline_) continue;
+      usage.free_count += pool_.GetCount(PortState::kUnrestricted, index);
+    }
+    utilization = std::max(utilization, usage.GetUtilization());
+  }
+  return utilization;
 }
 
 std::span<const uint32_t> PortAllocator::GetUsableAddresses(TenantId tenant) const {

@@ -67,16 +67,18 @@ class PortAllocator {
   const PortSpace& GetPortSpace() const { return ports_; }
   // See PortSpace::AddPrefix(). `arena` is that of the constructor.
   void AddPrefix(Arena& arena, Ipv4Prefix prefix);
-  // The next three take only addresses of the port space.
+  // The methods below take only addresses of the port space.
   // ChoosePort() skips a disabled address. An address starts enabled.
   void SetEnabled(Ipv4Address address, bool is_enabled);
   // In a dedicated space, ChoosePort() uses only these for `tenant`, and applies no fair share.
-  void SetTenantAddresses(TenantId tenant, std::span<const Ipv4Address> addresses);
+  void AddTenantAddress(TenantId tenant, Ipv4Address address);
+  void ClearTenantAddresses() { tenant_addresses_.clear(); }
   uint32_t CountBoundPorts(Ipv4Address address) const {
     return pool_.GetCount(PortState::kBound, ports_.FindAddressIndex(address).value());
   }
-  // Whether ChoosePort() may return a port of `address` for `tenant`.
-  bool MayUseAddress(TenantId tenant, Ipv4Address address) const;
+  bool HasUsableAddress(TenantId tenant) const { return !GetUsableAddresses(tenant).empty(); }
+  // In a dedicated space, the highest PortUsage::GetUtilization() of one tenant's addresses.
+  double GetMaxTenantUtilization() const;
 
   // Returns the port that `flow` of `vm` recently released, or else a random eligible port, on the
   // same address for all flows between two hosts while that address has one. Changes nothing.

@@ -92,11 +92,13 @@ TEST(PortAllocatorTest, TenantGetsEveryPortOfItsDedicatedAddressesAndNoOther) {
   const std::array<Ipv4Address, 2> addresses = {
       ports.allocator.GetPortSpace().ToEndpoint(300).address,
       ports.allocator.GetPortSpace().ToEndpoint(100).address};
-  ports.allocator.SetTenantAddresses(TenantId{1}, addresses);
+  for (const Ipv4Address address : addresses)
+    ports.allocator.AddTenantAddress(TenantId{1}, address);
   EXPECT_THAT(ExhaustPorts(ports, 2), testing::IsEmpty());
   EXPECT_THAT(ExhaustPorts(ports, 1),
               testing::AllOf(testing::SizeIs(200), testing::Each(testing::AnyOfArray(addresses))));
   EXPECT_EQ(ports.last_refusal, PortRefusal::kExhausted);
+  EXPECT_EQ(ports.allocator.GetMaxTenantUtilization(), 1);
 }
 
 TEST(PortAllocatorTest, PortsThatShareAChainHaveSeparateQuarantines) {

@@ -17,7 +17,7 @@ class PortSpace {
  public:
   struct Options {
     bool can_grow = false;      // AddPrefix() may add many times the first prefix's addresses.
-    bool is_dedicated = false;  // See PortAllocator::SetTenantAddresses().
+    bool is_dedicated = false;  // See PortAllocator::AddTenantAddress().
   };
 
   PortSpace(Ipv4Prefix prefix, const Settings& settings) : PortSpace(prefix, settings, Options()) {}

@@ -99,13 +99,6 @@ absl::Status AddGroups(const ClusterState& state, std::span<const ShardId> shard
   return absl::OkStatus();
 }
 
-absl::StatusOr<const SliceRecord*> FindAddress(const ClusterState& state, Ipv4Address address) {
-  if (const SliceRecord* slice = FindSliceOfAddress(state, address)) return slice;
-  return MakeError(absl::StatusCode::kNotFound,
-                   "{} is not a public address of the cluster; see `shardnat address list`",
-                   ToString(address));
-}
-
 void AddAddressWrite(AddressRecord record, uint64_t now_us, Transaction& transaction) {
   record.generation = std::max(record.generation + 1, now_us);
   AddCompareAndSwap(transaction, record, record.revision);

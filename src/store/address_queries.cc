@@ -4,6 +4,8 @@
 #include <array>
 #include <map>
 
+#include "base/status.h"
+
 namespace shardnat::store {
 
 std::string_view GetName(AddressState state) {
@@ -44,6 +46,18 @@ const SliceRecord* FindSliceOfAddress(const ClusterState& state, Ipv4Address add
   return nullptr;
 }
 
+absl::StatusOr<const SliceRecord*> FindAddress(const ClusterState& state, Ipv4Address address) {
+  if (const SliceRecord* slice = FindSliceOfAddress(state, address)) return slice;
+  return MakeError(absl::StatusCode::kNotFound,
+                   "{} is not a public address of the cluster; see `shardnat address list`",
+                   ToString(address));
+}
+
+bool IsInMap(const ClusterState& state, SliceId slice, Ipv4Address address) {
+  const placement::SliceEntry* entry = state.map ? state.map->FindSlice(slice) : nullptr;
+  return entry != nullptr && entry->Contains(address);
+}
+
 AddressRecord GetAddressRecord(const ClusterState& state, Ipv4Address address) {
   const AddressRecord* record = state.addresses.Find(ToAddressId(address));
   return record != nullptr ? *record : AddressRecord{.id = ToAddressId(address)};
@@ -51,8 +65,7 @@ AddressRecord GetAddressRecord(const ClusterState& state, Ipv4Address address) {
 
 AddressState GetAddressState(const ClusterState& state, const SliceRecord& slice,
                              const AddressRecord& record) {
-  const placement::SliceEntry* entry = state.map ? state.map->FindSlice(slice.id) : nullptr;
-  if (entry == nullptr || !entry->Contains(ToAddress(record.id))) return AddressState::kAdding;
+  if (!IsInMap(state, slice.id, ToAddress(record.id))) return AddressState::kAdding;
   const bool is_dedicated = slice.kind == SliceKind::kDedicatedGroup;
   if (is_dedicated && record.GetTenant() && !record.IsAllocated()) return AddressState::kReleasing;
   if (record.is_drained) {

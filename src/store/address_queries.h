@@ -30,6 +30,11 @@ std::vector<Ipv4Prefix> ListPrefixes(const ClusterState& state, const SliceRecor
 
 // Returns null if `address` is in no slice, or only in removed ones.
 const SliceRecord* FindSliceOfAddress(const ClusterState& state, Ipv4Address address);
+// Like FindSliceOfAddress(), but fails with kNotFound.
+absl::StatusOr<const SliceRecord*> FindAddress(const ClusterState& state, Ipv4Address address);
+
+// Whether the map's entry of `slice` has `address`, which is the last step of its addition.
+bool IsInMap(const ClusterState& state, SliceId slice, Ipv4Address address);
 
 // Returns a record without a revision if the store has none.
 AddressRecord GetAddressRecord(const ClusterState& state, Ipv4Address address);
