@@ -190,6 +190,20 @@ TEST(CloseNoticeTest, SynThatArrivesAfterItsNoticeLeavesNoSessionOnARestartedOwn
   EXPECT_EQ(CountAllSessions(sim), 0);
 }
 
+// Its connection's notice may have passed it.
+TEST(CloseNoticeTest, SynThatExceedsTheMaximumAgeWhileItWaitsOpensNoSession) {
+  Options options;
+  UseShortTimers(options);
+  OwnershipScenario sim(options);
+  const auto cut = sim.CutLinks({kShardA}, {kAllShards});
+  sim.RunFor(200ms);
+  sim.traffic().OpenFlow(sim.MakeFlowSpec());
+  sim.RunFor(options.shard.link.max_packet_age + 50ms);
+  sim.network().RemoveRule(cut);
+  sim.RunFor(300ms);
+  EXPECT_EQ(sim.cluster().GetCounter(kAllShards, "shard.session_created"), 0);
+}
+
 TEST(CloseNoticeTest, LateNoticeEndsNoLaterConnectionOrQuery) {
   for (const Protocol protocol : {Protocol::kTcp, Protocol::kUdp}) {
     for (const bool has_crash : {false, true}) {
