@@ -1,18 +1,24 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <cmath>
+#include <array>
 #include <limits>
 
 #include "load/checker/eligibility.h"
 #include "load/checker/fault_scope.h"
 #include "load/checker/predicates.h"
+#include "load/checker/quantiles.h"
 
 namespace shardnat::load {
 namespace {
 
 // Admission has not recovered while more eligible flows than this lose their first packet.
 constexpr double kMaxRecoveredLossFraction = 0.01;
+
+constexpr std::array<std::pair<Metric, double>, 3> kSteadyQuantiles = {
+    {{Metric::kSteadyFirstPacketP50Ms, 0.5},
+     {Metric::kSteadyFirstPacketP99Ms, 0.99},
+     {Metric::kSteadyFirstPacketP999Ms, 0.999}}};
 
 // Counts of the eligible flows that started in some interval.
 struct FlowCounts {
@@ -25,20 +31,26 @@ struct FlowCounts {
     established += flow.is_established;
     lost_first_packet += flow.has_lost_first_packet;
   }
+
+  FlowCounts& operator+=(const FlowCounts& other) {
+    total += other.total;
+    established += other.established;
+    lost_first_packet += other.lost_first_packet;
+    return *this;
+  }
 };
 
 // A failed connect has an infinite delay.
-float GetFirstPacketDelayMs(const FlowRecord& flow) {
-  if (flow.has_connect_failed || !flow.IsAdmitted()) return std::numeric_limits<float>::infinity();
-  return static_cast<float>(ToMilliseconds(flow.admit - flow.start));
+constexpr uint32_t kInfiniteDelay = UINT32_MAX;
+
+uint32_t GetFirstPacketDelayUs(const FlowRecord& flow) {
+  if (flow.has_connect_failed || !flow.IsAdmitted()) return kInfiniteDelay;
+  return std::min<int64_t>((flow.admit - flow.start).count(), kInfiniteDelay);
 }
 
-// Reorders `values`, which must not be empty.
-double SelectQuantile(std::vector<float>& values, double quantile) {
-  const auto position = values.begin() + (std::llround(std::ceil(quantile * values.size())) - 1);
-  std::nth_element(values.begin(), position, values.end());
-  constexpr double kMicrosecondsPerMillisecond = 1000;
-  return std::round(*position * kMicrosecondsPerMillisecond) / kMicrosecondsPerMillisecond;
+double ToDelayMs(uint32_t delay_us) {
+  return delay_us == kInfiniteDelay ? std::numeric_limits<double>::infinity()
+                                    : ToMilliseconds(Micros(delay_us));
 }
 
 void CountUnexcusedFailures(const ObservedRun& run, const std::vector<FlowIndex>& failed_flows,
@@ -122,30 +134,38 @@ void MeasurePacketLoss(const ObservedRun& run, Verdict& verdict) {
 
 void MeasureFirstPackets(const ObservedRun& run, const std::vector<bool>& is_eligible,
                          Verdict& verdict) {
-  std::vector<float> steady_delays;
-  std::vector<std::vector<float>> delays_by_second(verdict.timeline.size());
+  std::vector<uint32_t> steady_delays;
+  std::vector<std::vector<uint32_t>> delays_by_second(verdict.timeline.size());
   FlowIndex index = 0;
   for (const FlowRecord& flow : run.GetRecord().flows) {
     if (!is_eligible[index++]) continue;
-    delays_by_second[flow.start / 1s].push_back(GetFirstPacketDelayMs(flow));
+    delays_by_second[flow.start / 1s].push_back(GetFirstPacketDelayUs(flow));
     verdict.GetTimelinePoint(flow.start).lost_first_packet_count += flow.has_lost_first_packet;
     const bool is_stranded = flow.has_lost_first_packet && run.IsInFlightAtFault(flow, flow.start);
     if (!run.IsSteady(flow.start) || is_stranded) continue;
-    steady_delays.push_back(GetFirstPacketDelayMs(flow));
+    steady_delays.push_back(GetFirstPacketDelayUs(flow));
     if (flow.has_lost_first_packet) {
       verdict.CountViolation(Metric::kSteadyFirstPacketLossFraction,
                              [&] { return run.DescribeFlow(flow); });
     }
   }
-  for (size_t second = 0; second < delays_by_second.size(); ++second) {
-    if (delays_by_second[second].empty()) continue;
-    verdict.timeline[second].first_packet_p99_ms = SelectQuantile(delays_by_second[second], 0.99);
+  std::vector<QuantileQuery> queries;
+  for (std::vector<uint32_t>& delays : delays_by_second) {
+    std::ranges::sort(delays);
+    queries.push_back({delays, 0.99});
   }
-  if (steady_delays.empty()) return;
-  verdict.metrics[Metric::kSteadyFirstPacketLossFraction] /= steady_delays.size();
-  verdict.metrics[Metric::kSteadyFirstPacketP50Ms] = SelectQuantile(steady_delays, 0.5);
-  verdict.metrics[Metric::kSteadyFirstPacketP99Ms] = SelectQuantile(steady_delays, 0.99);
-  verdict.metrics[Metric::kSteadyFirstPacketP999Ms] = SelectQuantile(steady_delays, 0.999);
+  std::ranges::sort(steady_delays);
+  for (const auto& [metric, quantile] : kSteadyQuantiles)
+    queries.push_back({steady_delays, quantile});
+  const std::vector<std::optional<uint32_t>> results = SelectQuantiles(run.GetParts(), queries);
+  auto result = results.begin();
+  for (TimelinePoint& point : verdict.timeline)
+    point.first_packet_p99_ms = ToDelayMs(result++->value_or(0));
+  const double steady_count = run.GetParts().SumValue(steady_delays.size());
+  if (steady_count == 0) return;
+  verdict.metrics[Metric::kSteadyFirstPacketLossFraction] /= steady_count;
+  for (const auto& [metric, quantile] : kSteadyQuantiles)
+    verdict.metrics[metric] = ToDelayMs(result++->value_or(0));
 }
 
 }  // namespace
@@ -166,6 +186,8 @@ void CheckAdmission(const ObservedRun& run, Verdict& verdict) {
     buckets[GetBucketIndex(flow.start)].AddFlow(flow);
     if (flow.has_connect_failed) failed_flows.push_back(index);
   }
+  run.GetParts().SumRows(seconds);
+  run.GetParts().SumRows(buckets);
   CountUnexcusedFailures(run, failed_flows, verdict);
   MeasureConnectSuccess(run, seconds, verdict);
   for (const Fault& fault : run.GetFaults()) {

@@ -61,14 +61,25 @@ std::vector<CappedTenant> FindCappedTenants(const ObservedRun& run) {
   for (size_t group = 0; group < groups.size(); ++group) {
     tenants.insert(tenants.end(), groups[group].tenant_count, {CapHistory(run, group)});
   }
+  PartGroup& parts = run.GetParts();
+  std::vector<double> flow_counts(tenants.size());
+  for (const FlowRecord& flow : run.GetRecord().flows) {
+    if (flow.tenant < tenants.size()) ++flow_counts[flow.tenant];
+  }
+  parts.SumRows(flow_counts);
+  std::vector<std::vector<TenantFlow>> shares(parts.GetCount());
   FlowIndex index = 0;
   for (const FlowRecord& flow : run.GetRecord().flows) {
-    if (flow.tenant < tenants.size()) tenants[flow.tenant].flows.push_back(index);
+    if (flow.tenant < tenants.size() &&
+        flow_counts[flow.tenant] > kCapExcuseFraction * tenants[flow.tenant].caps.GetLowestCap()) {
+      shares[flow.tenant % shares.size()].push_back(
+          {flow, static_cast<uint32_t>(parts.GetIndex()), index});
+    }
     ++index;
   }
-  std::erase_if(tenants, [](const CappedTenant& tenant) {
-    return tenant.flows.size() <= kCapExcuseFraction * tenant.caps.GetLowestCap();
-  });
+  for (const TenantFlow& flow : parts.ExchangeRows(std::move(shares)))
+    tenants.at(flow.record.tenant).flows.push_back(flow);
+  std::erase_if(tenants, [](const CappedTenant& tenant) { return tenant.flows.empty(); });
   return tenants;
 }
 

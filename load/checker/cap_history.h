@@ -33,15 +33,23 @@ class CapHistory {
   std::vector<Period> periods_;
 };
 
+// A copy of a flow of any part.
+struct TenantFlow {
+  FlowRecord record;
+  uint32_t part_index = 0;
+  FlowIndex index = 0;  // In the record of that part.
+};
+
 struct CappedTenant {
   CapHistory caps;
-  std::vector<FlowIndex> flows;
+  std::vector<TenantFlow> flows;
 };
 
 // A cap excuses a refusal only above this fraction of it.
 inline constexpr double kCapExcuseFraction = 0.95;
 
-// Returns the tenants that opened enough flows for their cap to matter.
+// Returns the tenants that opened enough flows for their cap to matter. Only one of the parts gets
+// each.
 std::vector<CappedTenant> FindCappedTenants(const ObservedRun& run);
 
 }  // namespace shardnat::load

@@ -4,6 +4,7 @@
 
 #include "base/ids.h"
 #include "load/checker/predicates.h"
+#include "load/checker/verdict_merge.h"
 
 namespace shardnat::load {
 namespace {
@@ -55,16 +56,25 @@ void CopyCounts(const RunRecord& record, Verdict& verdict) {
 }  // namespace
 
 Verdict CheckRun(const Workload& workload, const RunRecord& record, Tier tier, Micros clock_error) {
-  const ObservedRun run(workload, record, tier, clock_error);
+  PartGroup parts;
+  return CheckRun(workload, record, tier, clock_error, parts);
+}
+
+Verdict CheckRun(const Workload& workload, const RunRecord& record, Tier tier, Micros clock_error,
+                 PartGroup& parts) {
+  const ObservedRun run(workload, record, tier, clock_error, parts);
   Verdict verdict{.events = ListEvents(run)};
   verdict.timeline.resize(
       std::chrono::ceil<std::chrono::seconds>(workload.phases.GetEnd()).count());
   CopyCounts(record, verdict);
-  for (const auto check : {CheckPacketDefects, CheckFlowSurvival, CheckStalls, CheckBindings,
-                           CheckLeftoverSessions, CheckPlacement, CheckRefusals, CheckSessionCaps,
-                           CheckAdmission, MeasureLoad, CheckValidity}) {
+  if (clock_error > 0s) verdict.metrics[Metric::kClockErrorMs] = ToMilliseconds(clock_error);
+  for (const auto check :
+       {CheckPacketDefects, CheckFlowSurvival, CheckStalls, CheckBindings, CheckLeftoverSessions,
+        CheckPlacement, CheckRefusals, CheckSessionCaps, CheckAdmission, MeasureLoad}) {
     check(run, verdict);
   }
+  MergeVerdicts(parts, verdict);
+  CheckValidity(run, verdict);
   return verdict;
 }
 

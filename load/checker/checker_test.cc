@@ -5,6 +5,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "load/checker/check_in_parts_test.h"
 #include "load/testing/small_workload.h"
 
 namespace shardnat::load {
@@ -58,10 +59,10 @@ class CheckerTest : public testing::Test {
   }
 
   double GetMetric(Metric metric, Tier tier = Tier::kTarget, Micros clock_error = 0s) const {
-    return CheckRun(workload_, record_, tier, clock_error).metrics.at(metric);
+    return CheckWholeAndInParts(workload_, record_, tier, clock_error).metrics.at(metric);
   }
   std::vector<std::string> GetInvalidReasons() const {
-    return CheckRun(workload_, record_, Tier::kTarget).invalid_reasons;
+    return CheckWholeAndInParts(workload_, record_, Tier::kTarget).invalid_reasons;
   }
 
   Workload workload_ = CreateSmallWorkload();

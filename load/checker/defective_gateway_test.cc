@@ -4,7 +4,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "load/checker/checker.h"
+#include "load/checker/check_in_parts_test.h"
 #include "load/testing/model_gateway.h"
 #include "load/testing/small_workload.h"
 
@@ -20,7 +20,8 @@ class DefectiveGatewayTest : public testing::Test {
   void AddCrash() { workload_.events.push_back({.action = Action::kCrash, .at = 10s}); }
 
   MetricValues RunAndCheck() {
-    verdict_ = CheckRun(workload_, RunAgainstModelGateway(workload_, defects_), Tier::kTarget);
+    verdict_ =
+        CheckWholeAndInParts(workload_, RunAgainstModelGateway(workload_, defects_), Tier::kTarget);
     EXPECT_THAT(verdict_.invalid_reasons, testing::IsEmpty());
     return verdict_.metrics;
   }

@@ -32,13 +32,13 @@ std::array<Micros, 2> GetRefusalTimes(const FlowRecord& flow) {
   return {flow.start, flow.IsAdmitted() ? flow.start : flow.end};
 }
 
+// Adds to `excused_flows`, which has a list for each part.
 void ExcuseCapRefusals(const ObservedRun& run, const CappedTenant& tenant,
-                       std::vector<bool>& is_eligible) {
-  const auto& flows = run.GetRecord().flows;
+                       std::vector<std::vector<FlowIndex>>& excused_flows) {
   std::vector<Micros> begin_times;
   std::vector<Micros> end_times;
-  for (const FlowIndex index : tenant.flows) {
-    const Interval interval = GetChargeInterval(run, flows[index]);
+  for (const TenantFlow& flow : tenant.flows) {
+    const Interval interval = GetChargeInterval(run, flow.record);
     begin_times.push_back(interval.begin - run.GetClockError());
     end_times.push_back(interval.end);
   }
@@ -47,11 +47,11 @@ void ExcuseCapRefusals(const ObservedRun& run, const CappedTenant& tenant,
   const auto count_until = [](const std::vector<Micros>& times, Micros time) {
     return std::upper_bound(times.begin(), times.end(), time) - times.begin();
   };
-  for (const FlowIndex index : tenant.flows) {
-    for (const Micros time : GetRefusalTimes(flows[index])) {
+  for (const TenantFlow& flow : tenant.flows) {
+    for (const Micros time : GetRefusalTimes(flow.record)) {
       const int64_t charged_count = count_until(begin_times, time) - count_until(end_times, time);
       if (charged_count > kCapExcuseFraction * tenant.caps.GetCap(time).minimum)
-        is_eligible[index] = false;
+        excused_flows[flow.part_index].push_back(flow.index);
     }
   }
 }
@@ -88,9 +88,13 @@ class PortUse {
       used_ports.at(*slice).AddInterval(interval);
       if (tenants.contains(flow.tenant)) held_ports_.at(flow.tenant).AddInterval(interval);
     }
-    for (auto& [tenant, ports] : held_ports_) ports.SumIntervals();
+    for (auto& [tenant, ports] : held_ports_) {
+      ports.AddOtherParts(run.GetParts());
+      ports.SumIntervals();
+    }
     free_counts_.resize(GetBucketIndex(phases.GetEnd()) + 1);
     for (auto& [slice, ports] : used_ports) {
+      ports.AddOtherParts(run.GetParts());
       ports.SumIntervals();
       AddFreePorts(run, slice, ports);
     }
@@ -122,6 +126,7 @@ void ExcusePortRefusals(const ObservedRun& run, std::vector<bool>& is_eligible) 
   for (const FlowRecord& flow : flows) {
     if (flow.allows_port_refusal) tenants.insert(flow.tenant);
   }
+  tenants = run.GetParts().UniteSets(tenants);
   if (tenants.empty()) return;
   const PortUse port_use(run, tenants);
   for (FlowIndex index = 0; index < flows.size(); ++index) {
@@ -145,8 +150,11 @@ std::vector<bool> FindEligibleFlows(const ObservedRun& run) {
     is_eligible.push_back(!flow.is_unanswered &&
                           (flow.tenant >= exceeds_share.size() || !exceeds_share[flow.tenant]));
   }
+  std::vector<std::vector<FlowIndex>> excused_flows(run.GetParts().GetCount());
   for (const CappedTenant& tenant : FindCappedTenants(run))
-    ExcuseCapRefusals(run, tenant, is_eligible);
+    ExcuseCapRefusals(run, tenant, excused_flows);
+  for (const FlowIndex index : run.GetParts().ExchangeRows(std::move(excused_flows)))
+    is_eligible.at(index) = false;
   ExcusePortRefusals(run, is_eligible);
   return is_eligible;
 }

@@ -29,34 +29,39 @@ Interval GetReferralInterval(const Fault& fault) {
   return {fault.interval.begin - kReferralDelay, fault.interval.begin + kPortReportLifetime};
 }
 
-// Returns those of `tenants` that may have had their fair share of some slice's ports in
-// `interval`.
+// Returns those of `tenants`, which all parts must agree on, that may have had their fair share of
+// some slice's ports in `interval`.
 std::set<uint32_t> SelectReferredTenants(const ObservedRun& run, Interval interval,
-                                         std::set<uint32_t> tenants) {
-  struct PortCounts {
-    double used_count = 0;
-    absl::flat_hash_map<uint32_t, double> held_counts;  // By tenant.
-  };
-  std::map<Ipv4Prefix, PortCounts> slices;
+                                         const std::set<uint32_t>& tenants) {
+  // For each slice, the ports that all tenants hold, and then those of each of `tenants`.
+  std::map<Ipv4Prefix, size_t> row_starts;
+  for (const RouteRecord& route : run.GetRecord().routes)
+    row_starts.try_emplace(route.prefix, row_starts.size() * (1 + tenants.size()));
+  absl::flat_hash_map<uint32_t, size_t> columns;
+  for (const uint32_t tenant : tenants) columns.try_emplace(tenant, 1 + columns.size());
+  std::vector<double> counts(row_starts.size() * (1 + tenants.size()));
   for (const FlowRecord& flow : run.GetRecord().flows) {
     if (!flow.IsAdmitted() ||
         !GetPortHoldInterval(flow, run.GetWorkload().timeouts).Overlaps(interval))
       continue;
     const std::optional<Ipv4Prefix> slice = run.GetRoutes().FindPrefix(flow.public_address);
     if (!slice) continue;
-    PortCounts& counts = slices[*slice];
-    ++counts.used_count;
-    ++counts.held_counts[flow.tenant];
+    const size_t row_start = row_starts.at(*slice);
+    ++counts[row_start];
+    if (const auto column = columns.find(flow.tenant); column != columns.end())
+      ++counts[row_start + column->second];
   }
-  std::erase_if(tenants, [&](uint32_t tenant) {
-    return std::ranges::none_of(slices, [tenant](auto& slice) {
-      auto& [prefix, counts] = slice;
-      const double port_count =
-          static_cast<double>(prefix.GetAddressCount()) * kPortsPerPublicAddress;
-      return counts.held_counts[tenant] >= kFairShareAlpha * (port_count - counts.used_count);
-    });
-  });
-  return tenants;
+  run.GetParts().SumRows(counts);
+  std::set<uint32_t> referred_tenants;
+  for (const auto& [slice, row_start] : row_starts) {
+    const double free_count =
+        static_cast<double>(slice.GetAddressCount()) * kPortsPerPublicAddress - counts[row_start];
+    for (const auto& [tenant, column] : columns) {
+      if (counts[row_start + column] >= kFairShareAlpha * free_count)
+        referred_tenants.insert(tenant);
+    }
+  }
+  return referred_tenants;
 }
 
 }  // namespace
@@ -89,8 +94,9 @@ FaultScope::FaultScope(const ObservedRun& run, std::span<const FlowIndex> failed
     for (const FlowIndex index : failed_flows) {
       if (interval.Contains(record.flows[index].start)) tenants.insert(record.flows[index].tenant);
     }
+    tenants = run.GetParts().UniteSets(tenants);
     if (tenants.empty()) continue;
-    referred_tenants_[fault.event_index] = SelectReferredTenants(run, interval, std::move(tenants));
+    referred_tenants_[fault.event_index] = SelectReferredTenants(run, interval, tenants);
   }
 }
 

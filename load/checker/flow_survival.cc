@@ -155,6 +155,7 @@ void CheckCrash(const ObservedRun& run, const Fault& crash, const IncidentMap& i
       crash_time = std::max(crash_time, flow.admit);
     }
   }
+  crash_time = run.GetParts().FindMaximum(crash_time);
   verdict.metrics[Metric::kAdmittedBeforeCrashCount] +=
       std::count_if(admit_times.begin(), admit_times.end(),
                     [&](Micros time) { return time >= crash_time - kReplicationLagWindow; });

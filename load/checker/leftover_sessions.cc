@@ -47,10 +47,10 @@ void CheckLeftoverSessions(const ObservedRun& run, Verdict& verdict) {
   const Micros end = run.GetWorkload().phases.GetEnd();
   const Interval span{end - kFinalSampleSpan, end};
   const double session_count = CountFinalSessions(run.GetRecord(), span);
-  const double flow_count =
+  const double flow_count = run.GetParts().SumValue(
       std::ranges::count_if(run.GetRecord().flows, [&](const FlowRecord& flow) {
         return GetRemovalDeadline(run, flow) > span.begin - run.GetClockError();
-      });
+      }));
   verdict.InitializeMetrics({Metric::kLeftoverSessionCount});
   verdict.RaiseMaximum(Metric::kLeftoverSessionCount, session_count - flow_count, [&] {
     return fmt::format("at the end the owners held {} sessions, but only {} flows may have one",

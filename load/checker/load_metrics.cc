@@ -49,6 +49,9 @@ void MeasureFlows(const ObservedRun& run, Interval window, Verdict& verdict) {
     (flow.is_udp ? mean_udp_port_count : mean_tcp_port_count) +=
         GetOverlapFraction(GetPortHoldInterval(flow, workload.timeouts), window);
   }
+  for (double* count :
+       {&new_count, &mean_live_count, &prefill_count, &mean_tcp_port_count, &mean_udp_port_count})
+    *count = run.GetParts().SumValue(*count);
   live_flows.SumIntervals();
   for (size_t second = 0; second < verdict.timeline.size(); ++second) {
     verdict.timeline[second].live_flow_count = live_flows.GetCount(second * 1s);

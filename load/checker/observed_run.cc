@@ -70,9 +70,10 @@ Fault CreateFault(size_t index, const WorkloadEvent& event, const EventRecord& r
 }  // namespace
 
 ObservedRun::ObservedRun(const Workload& workload, const RunRecord& record, Tier tier,
-                         Micros clock_error)
+                         Micros clock_error, PartGroup& parts)
     : workload_(workload),
       record_(record),
+      parts_(parts),
       tier_(tier),
       clock_error_(clock_error),
       routes_(record.routes) {
@@ -99,7 +100,7 @@ std::map<int, double> ObservedRun::CountLiveFlowsByOwner(Micros time) const {
   for (const FlowRecord& flow : record_.flows) {
     if (flow.IsLive(time)) ++counts[GetOwner(flow, time)];
   }
-  return counts;
+  return parts_.SumCounts(counts);
 }
 
 bool ObservedRun::IsAffected(const Fault& fault, const FlowRecord& flow) const {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "load/checker/route_history.h"
+#include "load/record/part_group.h"
 #include "load/record/run_record.h"
 
 namespace shardnat::load {
@@ -31,10 +32,13 @@ class ObservedRun {
  public:
   // The references must outlive the object. `clock_error` bounds the difference between the clocks
   // of the machines that contributed to `record`.
-  ObservedRun(const Workload& workload, const RunRecord& record, Tier tier, Micros clock_error);
+  ObservedRun(const Workload& workload, const RunRecord& record, Tier tier, Micros clock_error,
+              PartGroup& parts);
 
   const Workload& GetWorkload() const { return workload_; }
   const RunRecord& GetRecord() const { return record_; }
+  // The record has only this part's flows. Whatever depends on the others' takes a collective call.
+  PartGroup& GetParts() const { return parts_; }
   Tier GetTier() const { return tier_; }
   Micros GetClockError() const { return clock_error_; }
   const RouteHistory& GetRoutes() const { return routes_; }
@@ -46,6 +50,7 @@ class ObservedRun {
   int GetOwner(const FlowRecord& flow, Micros time) const {
     return routes_.GetOwner(flow.public_address, time);
   }
+  // Over all parts.
   std::map<int, double> CountLiveFlowsByOwner(Micros time) const;
   bool IsAffected(const Fault& fault, const FlowRecord& flow) const;
   // Whether a packet sent at `time` is in the measure phase and outside every fault window.
@@ -63,6 +68,7 @@ class ObservedRun {
  private:
   const Workload& workload_;
   const RunRecord& record_;
+  PartGroup& parts_;
   Tier tier_;
   Micros clock_error_;
   RouteHistory routes_;

@@ -5,6 +5,7 @@
 #include <numeric>
 #include <vector>
 
+#include "load/record/part_group.h"
 #include "load/record/run_record.h"
 
 namespace shardnat::load {
@@ -24,6 +25,7 @@ class Occupancy {
   }
   // Call it once, between the last AddInterval() and the first GetCount().
   void SumIntervals() { std::partial_sum(counts_.begin(), counts_.end(), counts_.begin()); }
+  void AddOtherParts(PartGroup& parts) { parts.SumRows(counts_); }
   double GetCount(Micros time) const { return counts_[GetIndex(time)]; }
 
  private:

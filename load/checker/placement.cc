@@ -54,7 +54,7 @@ void CheckDrainTimeout(const ObservedRun& run, const EventRecord& stop, Verdict&
     return flow.admit <= time && time < flow.end + (flow.is_closed ? linger : 0s) &&
            stop.target.Contains(Role::kShard, run.GetOwner(flow, time));
   });
-  if (has_session) return;
+  if (run.GetParts().SumValue(has_session) > 0) return;
   verdict.CountViolation(Metric::kDrainTimeoutCount, [&] {
     return fmt::format("{} had no flow at {:.3f} s, but was not drained", ToString(stop.target),
                        ToSeconds(time));
@@ -65,7 +65,6 @@ struct ShardState {
   bool is_member = false;
   bool is_running = true;
   bool is_added = false;
-  double new_flow_count = 0;
 };
 
 // Returns the shards that are running and not draining at `time`.
@@ -94,25 +93,24 @@ std::map<int, ShardState> GetActiveShards(const ObservedRun& run, Micros time) {
 
 void MeasureAddedShardShare(const ObservedRun& run, Verdict& verdict) {
   const Interval window{run.GetMeasureInterval().end - kShareWindow, run.GetMeasureInterval().end};
-  std::map<int, ShardState> shards = GetActiveShards(run, window.end);
-  double total_count = 0;
+  const std::map<int, ShardState> shards = GetActiveShards(run, window.end);
+  std::map<int, double> counts;
   for (const FlowRecord& flow : run.GetRecord().flows) {
-    if (!window.Contains(flow.admit)) continue;
-    if (const auto entry = shards.find(run.GetOwner(flow, flow.admit)); entry != shards.end()) {
-      ++entry->second.new_flow_count;
-      ++total_count;
-    }
+    if (window.Contains(flow.admit)) ++counts[run.GetOwner(flow, flow.admit)];
   }
+  counts = run.GetParts().SumCounts(counts);
+  double total_count = 0;
+  for (const auto& [shard, state] : shards) total_count += counts[shard];
   for (const auto& [shard, state] : shards) {
     if (!state.is_added) continue;
-    const double ratio = state.new_flow_count * shards.size() / std::max(total_count, 1.0);
+    const double ratio = counts[shard] * shards.size() / std::max(total_count, 1.0);
     double& minimum =
         verdict.metrics.try_emplace(Metric::kAddedShardShareRatio, ratio).first->second;
     if (ratio > minimum) continue;
     minimum = ratio;
     verdict.examples[Metric::kAddedShardShareRatio] = {
-        fmt::format("shard-{} admitted {} of the {} new flows of {} shards", shard,
-                    state.new_flow_count, total_count, shards.size())};
+        fmt::format("shard-{} admitted {} of the {} new flows of {} shards", shard, counts[shard],
+                    total_count, shards.size())};
   }
 }
 

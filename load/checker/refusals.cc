@@ -70,10 +70,10 @@ double GetPermittedLossCount(const ObservedRun& run, Interval interval) {
   for (const Bound& bound : run.GetWorkload().bounds) {
     if (bound.metric != Metric::kSteadyFirstPacketLossFraction || !bound.is_maximum) continue;
     const auto& flows = run.GetRecord().flows;
-    return bound.limit *
-           std::count_if(flows.begin(), flows.end(), [interval](const FlowRecord& flow) {
-             return interval.Contains(flow.start);
-           });
+    return bound.limit * run.GetParts().SumValue(std::count_if(
+                             flows.begin(), flows.end(), [interval](const FlowRecord& flow) {
+                               return interval.Contains(flow.start);
+                             }));
   }
   return 0;
 }
@@ -94,9 +94,11 @@ void CheckRefusalCounters(const ObservedRun& run, Interval interval, Verdict& ve
     if (MayBeUncounted(run, packet.time) || run.IsStranded(packet))
       excused_flows.insert(packet.flow);
   }
+  packet_count = run.GetParts().SumValue(packet_count);
+  const double flow_count = run.GetParts().SumValue(flows.size());
+  const double excused_count = run.GetParts().SumValue(excused_flows.size());
   const double minimum =
-      kMinCountedFraction * static_cast<double>(flows.size() - excused_flows.size()) -
-      GetPermittedLossCount(run, interval);
+      kMinCountedFraction * (flow_count - excused_count) - GetPermittedLossCount(run, interval);
   const double counted = GetRefusalIncrease(record, interval).minimum;
   if (GetRefusalIncrease(record, count_interval).maximum >= minimum && counted <= packet_count)
     return;
@@ -104,8 +106,8 @@ void CheckRefusalCounters(const ObservedRun& run, Interval interval, Verdict& ve
     return fmt::format(
         "from {:.1f} s to {:.1f} s the gateway counted {} refusals, but {} flows lost {} packets "
         "before admission, and a fault explains {} of those flows",
-        ToSeconds(interval.begin), ToSeconds(interval.end), counted, flows.size(), packet_count,
-        excused_flows.size());
+        ToSeconds(interval.begin), ToSeconds(interval.end), counted, flow_count, packet_count,
+        excused_count);
   });
 }
 

@@ -18,21 +18,21 @@ struct Step {
 
   Micros time{};
   Kind kind = Kind::kAdmit;
-  FlowIndex flow = 0;
+  const FlowRecord* flow = nullptr;
 };
 
 bool OutlivesMargin(const FlowRecord& flow, Micros margin) {
   return flow.end - margin > flow.admit;
 }
 
-std::vector<Step> CollectSteps(const RunRecord& record, const CappedTenant& tenant, Micros margin) {
+std::vector<Step> CollectSteps(const CappedTenant& tenant, Micros margin) {
   std::vector<Step> steps;
   for (const Micros time : tenant.caps.GetChangeTimes())
     steps.push_back({time, Step::Kind::kCapChange});
-  for (const FlowIndex index : tenant.flows) {
-    const FlowRecord& flow = record.flows[index];
+  for (const TenantFlow& entry : tenant.flows) {
+    const FlowRecord& flow = entry.record;
     if (!flow.IsAdmitted()) continue;
-    steps.push_back({flow.admit, Step::Kind::kAdmit, index});
+    steps.push_back({flow.admit, Step::Kind::kAdmit, &flow});
     steps.push_back({flow.end, Step::Kind::kEnd});
     if (OutlivesMargin(flow, margin)) steps.push_back({flow.end - margin, Step::Kind::kAboutToEnd});
   }
@@ -47,12 +47,12 @@ void CheckTenant(const ObservedRun& run, const CappedTenant& tenant, Verdict& ve
   int64_t live_count = 0;
   int64_t lasting_count = 0;  // Live flows that do not end within `margin`.
   Micros at_cap_since = tenant.caps.GetCap(0s).maximum == 0 ? -kNoTime : kNoTime;
-  for (const Step& step : CollectSteps(run.GetRecord(), tenant, margin)) {
+  for (const Step& step : CollectSteps(tenant, margin)) {
     const int64_t cap = tenant.caps.GetCap(step.time).maximum;
     if (step.kind == Step::Kind::kEnd) --live_count;
     if (step.kind == Step::Kind::kAboutToEnd) --lasting_count;
     if (step.kind == Step::Kind::kAdmit) {
-      const FlowRecord& flow = run.GetRecord().flows[step.flow];
+      const FlowRecord& flow = *step.flow;
       const auto describe = [&] {
         return fmt::format("admitted beside {} live flows under a cap of {}: {}", live_count, cap,
                            run.DescribeFlow(flow));

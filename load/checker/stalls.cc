@@ -125,6 +125,10 @@ void CheckStalls(const ObservedRun& run, Verdict& verdict) {
         {Metric::kInboundStallMs, Metric::kOutboundStallMs, Metric::kUnaffectedStallMs});
   }
   for (const ProbeGap& gap : MergeGaps(run.GetRecord())) ScoreGap(run, gap, verdict);
+  for (const Fault& fault : run.GetFaults()) {
+    std::optional<double>& stall_ms = verdict.events[fault.event_index].affected_stall_ms;
+    stall_ms = run.GetParts().FindMaximum(stall_ms);
+  }
   ScoreMedianStall(run, verdict);
   for (const Fault& fault : run.GetFaults()) {
     const bool stops_process = fault.is_crash || fault.event->action == Action::kPause;

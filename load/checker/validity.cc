@@ -1,6 +1,6 @@
 #include <fmt/core.h>
 
-#include <set>
+#include <map>
 
 #include "load/checker/predicates.h"
 
@@ -27,18 +27,20 @@ void CheckOfferedLoad(const RunRecord& record, Verdict& verdict) {
 
 void CheckProbeCoverage(const ObservedRun& run, const NodeSet& shards, Micros time,
                         Verdict& verdict) {
-  std::set<int> inbound_shards;
-  std::set<int> outbound_shards;
+  std::map<int, double> inbound_counts;
+  std::map<int, double> outbound_counts;
   for (const FlowRecord& flow : run.GetRecord().flows) {
     if (!flow.IsProbe() || !flow.IsLive(time)) continue;
-    (flow.is_inbound_probe ? inbound_shards : outbound_shards).insert(run.GetOwner(flow, time));
+    ++(flow.is_inbound_probe ? inbound_counts : outbound_counts)[run.GetOwner(flow, time)];
   }
+  inbound_counts = run.GetParts().SumCounts(inbound_counts);
+  outbound_counts = run.GetParts().SumCounts(outbound_counts);
   std::map<int, double> counts = run.CountLiveFlowsByOwner(time);
   double total_count = 0;
   for (const auto& [shard, count] : counts) total_count += count;
   for (const int shard : shards.indexes) {
     if (counts[shard] > kMaxUnprobedShare * total_count &&
-        !(inbound_shards.contains(shard) && outbound_shards.contains(shard))) {
+        !(inbound_counts.contains(shard) && outbound_counts.contains(shard))) {
       verdict.invalid_reasons.push_back(
           fmt::format("shard-{} had no probe in one direction when it failed at {:.1f} s; raise "
                       "probes.flow_count",

@@ -23,6 +23,8 @@ struct TimelinePoint {
   double route_change_count = 0;
   double shard_resident_mib = 0;
   double steal_cpu_count = 0;
+
+  bool operator==(const TimelinePoint&) const = default;
 };
 
 struct EventOutcome {

@@ -12,6 +12,7 @@
 #include "load/faults/injector.h"
 #include "load/faults/status_sampler.h"
 #include "load/faults/steal_time.h"
+#include "load/record/shared_tables.h"
 #include "load/report/sections.h"
 #include "operations/shard_actions.h"
 #include "os/polling.h"
@@ -51,30 +52,58 @@ absl::Status AddInitialShards(const Topology& topology, Deployment& deployment) 
   return operations::AddShards(deployment.GetOperator(), shards);
 }
 
-// Returns the public prefixes.
-absl::StatusOr<std::vector<Ipv4Prefix>> PrepareGateway(const Workload& workload,
-                                                       Deployment& deployment,
-                                                       const ExecutionOptions& options) {
+// Only for the coordinator. Adds the public prefixes to `prefixes`.
+absl::Status PrepareGateway(const Workload& workload, Deployment& deployment,
+                            const ExecutionOptions& options, std::vector<Ipv4Prefix>& prefixes) {
   operations::OperatorClient& client = deployment.GetOperator();
-  if (deployment.IsCoordinator()) {
+  RETURN_IF_ERROR(
+      WaitUntilReady(options, [&] { return AddInitialShards(workload.topology, deployment); }));
+  for (size_t group = 0; group < workload.tenant_groups.size(); ++group) {
     RETURN_IF_ERROR(
-        WaitUntilReady(options, [&] { return AddInitialShards(workload.topology, deployment); }));
-    for (size_t group = 0; group < workload.tenant_groups.size(); ++group) {
-      RETURN_IF_ERROR(
-          SetSessionCap(client, workload, group, workload.tenant_groups[group].session_cap));
-    }
-    RETURN_IF_ERROR(SetSessionCap(client, workload, std::nullopt, std::nullopt));
+        SetSessionCap(client, workload, group, workload.tenant_groups[group].session_cap));
   }
-  std::vector<Ipv4Prefix> prefixes;
-  if (options.share.thread_counts[options.share.part_index] == 0) return prefixes;
-  RETURN_IF_ERROR(WaitUntilReady(options, [&] {
+  RETURN_IF_ERROR(SetSessionCap(client, workload, std::nullopt, std::nullopt));
+  return WaitUntilReady(options, [&] {
     const operations::ClusterStatus status = client.GetStatus();
     RETURN_IF_ERROR(status.CheckHealth());
+    RETURN_IF_ERROR(deployment.CheckBorderRoutes());
     if (status.map_version == 0) return absl::UnavailableError("the cluster has no placement map");
     for (const operations::SliceStatus& slice : status.slices) prefixes.push_back(slice.prefix);
     return absl::OkStatus();
-  }));
-  return prefixes;
+  });
+}
+
+// Returns the attachments that this part records. No two parts write one page, so none conflict.
+std::vector<tunnel::AttachmentToken> DivideByPage(
+    PartGroup& parts, const std::vector<tunnel::AttachmentToken>& tokens) {
+  std::vector<std::vector<tunnel::AttachmentToken>> shares(parts.GetCount());
+  for (const tunnel::AttachmentToken& token : tokens)
+    shares[ToNumber(store::GetVmPageId(token.vm)) % shares.size()].push_back(token);
+  return parts.ExchangeRows(std::move(shares));
+}
+
+// Returns a time shortly ahead, on this part's clock, that is the same instant in all parts.
+Time AgreeOnStartTime(PartGroup& parts, const std::vector<ClockOffset>& offsets) {
+  return parts.GatherRows(std::vector{os::ReadClock() + kStartDelay}).front() +
+         offsets[parts.GetIndex()].value;
+}
+
+// Assumes that each clock drifted steadily between the two measurements.
+Micros GetClockError(const std::vector<ClockOffset>& initial,
+                     const std::vector<ClockOffset>& final) {
+  Duration lowest{};
+  Duration highest{};
+  for (size_t part = 0; part < initial.size(); ++part) {
+    const Duration drift = final[part].value - initial[part].value;
+    lowest = std::min({lowest, -initial[part].max_error, drift - final[part].max_error});
+    highest = std::max({highest, initial[part].max_error, drift + final[part].max_error});
+  }
+  return std::chrono::ceil<Micros>(highest - lowest);
+}
+
+CounterMap GetIncreases(CounterMap counters, CounterMap initial_counters) {
+  for (auto& [name, count] : counters) count -= std::min(count, initial_counters[name]);
+  return counters;
 }
 
 absl::Status ReadTopology(Deployment& deployment, ClusterTopology& topology) {
@@ -90,9 +119,9 @@ absl::Status ReadTopology(Deployment& deployment, ClusterTopology& topology) {
 }
 
 // Each part samples its own shards, and the coordinator also those that no part controls.
-std::set<int> ListSampledShards(Deployment& deployment) {
+std::set<int> ListSampledShards(Deployment& deployment, const PartGroup& parts) {
   std::set<int> shards;
-  if (deployment.IsCoordinator()) {
+  if (parts.IsCoordinator()) {
     for (const operations::ShardStatus& shard : deployment.GetOperator().GetStatus().shards) {
       shards.insert(ToNumber(shard.id));
     }
@@ -112,6 +141,7 @@ absl::Status ShowProgressUntilEnd(const RunContext& context, const ExecutionOpti
        time < phases.GetEnd() + kSettlingTime; time += kInterruptPollInterval) {
     context.clock.WaitUntil(time);
     if (options.is_interrupted()) return absl::CancelledError("interrupted");
+    RETURN_IF_ERROR(context.parts.CheckConnections());
     if (time <= 0s || time % kProgressInterval != 0s) continue;
     ASSIGN_OR_RETURN(TrafficProgress progress, context.traffic.GetProgress());
     int64_t open_count = 0;
@@ -146,7 +176,7 @@ absl::StatusOr<RunRecord> RunPhases(const RunContext& context, RunClock& clock,
   start_task([&] { return processes.SampleProcesses(); });
   start_task([&] { return SampleStealTime(context.clock); });
   if (!hosts.empty()) start_task([&] { return host_processes.SampleProcesses(); });
-  if (context.deployment.IsCoordinator()) {
+  if (context.parts.IsCoordinator()) {
     start_task([&] { return SampleRoutes(context); });
     start_task([&] { return CountRouteChanges(context); });
   }
@@ -167,45 +197,57 @@ absl::StatusOr<RunRecord> RunPhases(const RunContext& context, RunClock& clock,
 
 absl::StatusOr<Execution> ExecuteWorkload(const Workload& workload, Deployment& deployment,
                                           const ExecutionOptions& options) {
-  ASSIGN_OR_RETURN(const std::vector<Ipv4Prefix> prefixes,
-                   PrepareGateway(workload, deployment, options));
+  PartGroup& parts = options.parts;
+  std::vector<Ipv4Prefix> prefixes;
+  if (parts.IsCoordinator())
+    RETURN_IF_ERROR(PrepareGateway(workload, deployment, options, prefixes));
+  prefixes = parts.GatherRows(prefixes);
+  RETURN_IF_ERROR(parts.GetStatus());
   ASSIGN_OR_RETURN(const std::unique_ptr<TrafficDriver> traffic,
                    TrafficDriver::Create(workload, options.seed, deployment.GetFabric(),
                                          options.share, prefixes));
-  ASSIGN_OR_RETURN(const std::vector<tunnel::AttachmentToken> attachments,
-                   traffic->ListAttachments());
+  ASSIGN_OR_RETURN(std::vector<tunnel::AttachmentToken> attachments, traffic->ListAttachments());
+  attachments = DivideByPage(parts, attachments);
   // The workload may end with etcd unavailable.
   const absl::Cleanup detach_vms = [&] {
     RecordDetaches(deployment.GetOperator(), attachments).IgnoreError();
   };
   RETURN_IF_ERROR(RecordAttachments(deployment.GetOperator(), attachments));
   RETURN_IF_ERROR(WaitUntilReady(options, [&] { return traffic->CheckReadiness(); }));
-  const std::set<int> sampled_shards = ListSampledShards(deployment);
+  RETURN_IF_ERROR(parts.WaitForAllParts());
+  const std::set<int> sampled_shards = ListSampledShards(deployment, parts);
   ClusterTopology topology;
-  if (deployment.IsCoordinator()) {
+  if (parts.IsCoordinator()) {
     RETURN_IF_ERROR(WaitUntilReady(options, [&] { return ReadTopology(deployment, topology); }));
   }
+  ASSIGN_OR_RETURN(const CounterMap initial_kernel_drops, deployment.ReadKernelDrops());
+  ASSIGN_OR_RETURN(const CounterMap initial_overlay_drops, deployment.ReadOverlayDrops());
 
-  ASSIGN_OR_RETURN(CounterMap initial_kernel_drops, deployment.ReadKernelDrops());
-
-  Execution execution{options.start_time.value_or(absl::Now() + absl::FromChrono(kStartDelay))};
-  const Duration delay = absl::ToChronoNanoseconds(execution.start_time - absl::Now());
-  if (delay < 0s) {
-    return MakeFailedPrecondition("this part was ready {:.1f} s after the start time",
-                                  -ToSeconds(delay));
-  }
-  RunClock clock(os::ReadClock() + delay);
+  const std::vector<ClockOffset> initial_offsets = parts.MeasureClocks();
+  RunClock clock(AgreeOnStartTime(parts, initial_offsets));
+  RETURN_IF_ERROR(parts.GetStatus());
+  Execution execution{absl::Now() - absl::FromChrono(clock.ReadTime())};
   const auto report_with_time = [&](const std::string& text) {
     options.report_progress(fmt::format("[{:5.1f} of {:.0f} s] {}", ToSeconds(clock.ReadTime()),
                                         ToSeconds(workload.phases.GetEnd()), text));
   };
   report_with_time("ready");
-  const RunContext context{workload, options.seed, clock, deployment, *traffic, report_with_time};
-  ASSIGN_OR_RETURN(execution.record, RunPhases(context, clock, sampled_shards, options));
-  execution.record.topology = std::move(topology);
-  ASSIGN_OR_RETURN(CounterMap kernel_drops, deployment.ReadKernelDrops());
-  for (auto& [name, count] : kernel_drops) count -= std::min(count, initial_kernel_drops[name]);
-  execution.record.AddGatewayCounters("kernel", kernel_drops);
+  const RunContext context{workload, options.seed, clock,           deployment,
+                           parts,    *traffic,     report_with_time};
+  RunRecord& record = execution.record;
+  ASSIGN_OR_RETURN(record, RunPhases(context, clock, sampled_shards, options));
+  record.topology = std::move(topology);
+  ASSIGN_OR_RETURN(const CounterMap kernel_drops, deployment.ReadKernelDrops());
+  record.AddGatewayCounters("kernel", GetIncreases(kernel_drops, initial_kernel_drops));
+  ASSIGN_OR_RETURN(const CounterMap overlay_drops, deployment.ReadOverlayDrops());
+  for (const auto& [name, count] : GetIncreases(overlay_drops, initial_overlay_drops)) {
+    if (count == 0) continue;
+    record.harness_problems.push_back(
+        fmt::format("the overlay of part {} lost {} {}", parts.GetIndex(), count, name));
+  }
+  ShareTables(parts, record);
+  execution.clock_error = GetClockError(initial_offsets, parts.MeasureClocks());
+  RETURN_IF_ERROR(parts.GetStatus());
   return execution;
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <functional>
-#include <optional>
 
 #include "absl/time/time.h"
 #include "load/faults/run_context.h"
@@ -9,16 +8,17 @@
 namespace shardnat::load {
 
 struct ExecutionOptions {
+  PartGroup& parts;
   uint64_t seed = 0;
   TrafficShare share;
-  std::optional<absl::Time> start_time;  // By default, as soon as everything is ready.
   ProgressSink report_progress;
   std::function<bool()> is_interrupted;
 };
 
 struct Execution {
   absl::Time start_time;
-  RunRecord record;
+  RunRecord record;      // After ShareTables().
+  Micros clock_error{};  // The most by which two parts' times of the run can differ.
 };
 
 // Prepares the gateway's shards and tenants, then runs this process's share of `workload` on it.

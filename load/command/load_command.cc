@@ -40,6 +40,8 @@ absl::Status DescribeWorkload(const Workload& file, const Variant& variant,
   context.PrintResult(
       {{"workload", workload.name},
        {"shard_count", workload.topology.shard_count},
+       {"spare_shard_count", workload.topology.spare_shard_count},
+       {"router_count", workload.topology.router_count},
        {"event_count", workload.events.size()},
        {"measure_start_s", ToSeconds(workload.phases.GetMeasureInterval().begin)},
        {"duration_s", seconds},
@@ -90,18 +92,13 @@ absl::Status RunLoadCommand(const LoadOptions& options, const cli::Context& cont
   if (options.is_check_only) return DescribeWorkload(workload, variant, context);
   RETURN_IF_ERROR(ContinueInOwnSession());
   ConfigureHeap();
-  if (!options.layout_path.empty()) return RunPart(workload, variant, options, context);
-
   RETURN_IF_ERROR(os::CreateDirectories(options.report_directory));
   std::vector<RunResult> runs;
-  if (options.merged_paths.empty()) {
-    for (const uint64_t seed : seeds) {
-      variant.seed = seed;
-      ASSIGN_OR_RETURN(runs.emplace_back(), RunLocally(workload, variant, options, context));
-    }
-  } else {
-    ASSIGN_OR_RETURN(runs.emplace_back(), MergeParts(workload, options));
+  for (const uint64_t seed : seeds) {
+    variant.seed = seed;
+    ASSIGN_OR_RETURN(runs.emplace_back(), RunSeed(workload, variant, options, context));
   }
+  if (options.part_index != 0) return absl::OkStatus();
   return ReportResults(SummarizeRuns(std::move(runs)), options, context);
 }
 
@@ -129,45 +126,26 @@ void AddWorkloadOptions(CLI::App& command, LoadOptions& options) {
                      "Directory of the HTML and JSON reports and the logs [load-reports]");
 }
 
-void AddLocalOptions(CLI::App& command, LoadOptions& options) {
+void AddClusterOptions(CLI::App& command, LoadOptions& options) {
+  cli::AddParsedOption(command, "--shard-workers", options.shard_worker_count, ParseThreadCount,
+                       "Threads of each shard [by load]")
+      ->type_name("N");
+  command.add_option("--set", options.node_settings, "Change a setting of the cluster's nodes")
+      ->type_name("KEY=VALUE")
+      ->allow_extra_args(false);
   command.option_defaults()->group("On one machine");
   cli::AddParsedOption(command, "--threads", options.generator_thread_count, ParseThreadCount,
                        "Threads that generate load [by load]")
       ->type_name("N");
-  cli::AddParsedOption(command, "--shard-workers", options.shard_worker_count, ParseThreadCount,
-                       "Threads of each shard [by load]")
-      ->type_name("N");
   command.add_option("--etcd-members", options.etcd_member_count, "1, 3 or 5 [1]");
-  command.add_option("--set", options.node_settings, "Change a setting of the cluster's nodes")
-      ->type_name("KEY=VALUE")
-      ->allow_extra_args(false);
-}
-
-void AddPartOptions(CLI::App& command, LoadOptions& options) {
   command.option_defaults()->group("On several machines");
   CLI::Option* layout =
-      command.add_option("--layout", options.layout_path, "Run one part of this layout file");
-  for (CLI::Option* option :
-       {command.add_option("--part", options.part_index, "Index of this machine's part"),
-        command.add_option("--start-time", options.start_unix_s,
-                           "Common start of all parts, in Unix seconds"),
-        command.add_option("--record", options.record_path,
-                           "File in which to save this part's record")}) {
-    option->needs(layout);
-    layout->needs(option);
-  }
-  CLI::Option* merge =
-      command.add_option("--merge", options.merged_paths, "Check these records of all parts")
-          ->excludes(layout);
-  for (const char* name : {"--seed", "--tier", "--scale", "--full-size", "--load-fraction"})
-    merge->excludes(name);
-  for (const char* name : {"--threads", "--shard-workers", "--etcd-members", "--set"}) {
-    layout->excludes(name);
-  }
-  cli::AddParsedOption(command, "--clock-error", options.clock_error, ParseDuration,
-                       "Greatest difference between the parts' clocks [0s]")
-      ->type_name("DURATION")
-      ->needs(merge);
+      command.add_option("--layout", options.layout_path, "Run one part of this layout file")
+          ->excludes("--threads", "--etcd-members");
+  layout->needs(command
+                    .add_option("--part", options.part_index,
+                                "Index of this machine's part; part 0 writes the report")
+                    ->needs(layout));
 }
 
 }  // namespace
@@ -178,8 +156,7 @@ void AddLoadCommand(CLI::App& root) {
       root, "load", "Drive a cluster with a workload and its faults, and check the promises",
       [options](const cli::Context& context) { return RunLoadCommand(*options, context); });
   AddWorkloadOptions(command, *options);
-  AddLocalOptions(command, *options);
-  AddPartOptions(command, *options);
+  AddClusterOptions(command, *options);
 }
 
 }  // namespace shardnat::load

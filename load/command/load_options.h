@@ -20,21 +20,16 @@ struct LoadOptions {
   bool has_host_processes = false;
   std::filesystem::path report_directory = "load-reports";
 
+  std::optional<int> shard_worker_count;
+  std::vector<std::string> node_settings;
+
   // For a run on one machine.
   std::optional<int> generator_thread_count;
-  std::optional<int> shard_worker_count;
   int etcd_member_count = 1;
-  std::vector<std::string> node_settings;
 
   // For one part of a run on several machines.
   std::filesystem::path layout_path;
   size_t part_index = 0;
-  int64_t start_unix_s = 0;
-  std::filesystem::path record_path;
-
-  // For the merge of the parts' records.
-  std::vector<std::filesystem::path> merged_paths;
-  Duration clock_error{};
 
   // The name of the workload file without its extension, plus `suffix`, in the report directory.
   std::filesystem::path GetReportPath(const std::string& suffix) const {

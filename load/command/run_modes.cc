@@ -1,6 +1,5 @@
 #include "load/command/run_modes.h"
 
-#include <fcntl.h>
 #include <sys/resource.h>
 
 #include <cstdio>
@@ -16,10 +15,8 @@
 #include "load/command/execution.h"
 #include "load/command/sizing.h"
 #include "load/deployment/local_deployment.h"
-#include "load/deployment/part_deployment.h"
-#include "load/record/record_file.h"
+#include "load/deployment/part_network.h"
 #include "os/deferred_interrupts.h"
-#include "os/file.h"
 #include "os/system_error.h"
 
 namespace shardnat::load {
@@ -53,10 +50,9 @@ bool HasRunningCluster(const path& state_directory) {
 }
 
 // Adapts `workload` to a running cluster that has more shards than its topology.
-absl::StatusOr<Execution> ExecuteLocally(Workload& workload, uint64_t seed,
+absl::StatusOr<Execution> ExecuteLocally(Workload& workload, ExecutionOptions execution,
                                          const LoadOptions& options, const path& state_directory) {
-  const os::DeferredInterrupts interrupts;
-  RaiseDescriptorLimit();
+  const uint64_t seed = execution.seed;
   CpuPartition cpus;
   const ThreadCounts counts = ChooseThreadCounts(workload, cpus.GetCpuCount());
   cluster::ClusterOptions cluster_options{
@@ -64,10 +60,8 @@ absl::StatusOr<Execution> ExecuteLocally(Workload& workload, uint64_t seed,
       .shard_worker_count = options.shard_worker_count.value_or(counts.per_shard),
       .settings = options.node_settings};
   const int thread_count = options.generator_thread_count.value_or(counts.generator);
-  TrafficShare share{.thread_counts = {thread_count},
-                     .cpus = cpus.ReserveGeneratorCpus(thread_count),
-                     .heap_bytes = EstimateHeapBytes(workload)};
-  if (options.has_host_processes) share.host_state_directory = state_directory;
+  execution.share.thread_counts = {thread_count};
+  execution.share.cpus = cpus.ReserveGeneratorCpus(thread_count);
   std::unique_ptr<Deployment> deployment;
   if (HasRunningCluster(state_directory)) {
     if (!options.node_settings.empty())
@@ -84,17 +78,31 @@ absl::StatusOr<Execution> ExecuteLocally(Workload& workload, uint64_t seed,
     const auto sets_cpus = [](const std::string& setting) {
       return absl::StrContains(setting, "process.cpus");
     };
-    if (!share.cpus.empty() && std::ranges::none_of(options.node_settings, sets_cpus)) {
+    if (!execution.share.cpus.empty() && std::ranges::none_of(options.node_settings, sets_cpus)) {
       std::ranges::move(cpus.ReserveWorkerCpus(workload.topology, cluster_options),
                         std::back_inserter(cluster_options.settings));
     }
     ASSIGN_OR_RETURN(deployment, CreateLocalDeployment(workload, state_directory, cluster_options));
   }
-  return ExecuteWorkload(
-      workload, *deployment,
-      {.seed = seed, .share = share, .report_progress = PrintProgress, .is_interrupted = [&] {
-         return interrupts.IsPending();
-       }});
+  return ExecuteWorkload(workload, *deployment, execution);
+}
+
+absl::StatusOr<Execution> ExecutePart(const Workload& workload, ExecutionOptions execution,
+                                      const LoadOptions& options, const Layout& layout,
+                                      const path& state_directory) {
+  execution.share.part_index = options.part_index;
+  for (const LayoutPart& part : layout.parts)
+    execution.share.thread_counts.push_back(part.thread_count);
+  ASSIGN_OR_RETURN(
+      const std::unique_ptr<Deployment> deployment,
+      CreatePartDeployment(workload, state_directory,
+                           {.shard_worker_count = options.shard_worker_count.value_or(1),
+                            .settings = options.node_settings},
+                           layout, execution.parts));
+  ASSIGN_OR_RETURN(Execution result, ExecuteWorkload(workload, *deployment, execution));
+  // The other parts need this part's nodes until they have detached their VMs.
+  RETURN_IF_ERROR(execution.parts.WaitForAllParts());
+  return result;
 }
 
 // Keeps the nodes' logs beside the report, and removes the rest of a temporary state directory.
@@ -108,109 +116,84 @@ void CollectLogs(const path& state_directory, const path& log_directory) {
     std::filesystem::remove_all(state_directory, ignored_error);
 }
 
-absl::StatusOr<uint64_t> HashWorkload(const config::Source& source) {
-  ASSIGN_OR_RETURN(const config::Document document, config::LoadDocument(source));
+// Returns a text that differs between two parts if their runs would.
+absl::StatusOr<std::string> DescribeRun(const Variant& variant, const LoadOptions& options) {
   RandomStream hash;
-  for (const auto& [key, value] : document) {
-    hash = hash.DeriveStream(key);
-    for (const std::string& item : value.items) hash = hash.DeriveStream(item);
-  }
-  return hash.DrawBits();
-}
-
-absl::Status ValidateForParts(const Workload& workload) {
-  for (const WorkloadEvent& event : workload.events) {
-    const std::vector<Selector> selectors = event.GetSelectors();
-    const auto is_busiest = [](const Selector& selector) {
-      return selector.base == Selector::Base::kBusiestShard;
-    };
-    if (event.action == Action::kRollingRestart ||
-        std::any_of(selectors.begin(), selectors.end(), is_busiest)) {
-      return MakeInvalidArgument(
-          "events[{}]: busiest_shard and rolling_restart need a run on one machine, because the "
-          "parts of a run do not communicate",
-          event.file_index);
+  for (const config::Source& source : {options.workload, config::Source{options.layout_path}}) {
+    ASSIGN_OR_RETURN(const config::Document document, config::LoadDocument(source));
+    for (const auto& [key, value] : document) {
+      hash = hash.DeriveStream(key);
+      for (const std::string& item : value.items) hash = hash.DeriveStream(item);
     }
   }
-  return absl::OkStatus();
+  return fmt::format("{} {} {} {} {} {} {}", hash.DrawBits(), variant.seed, ToNumber(variant.tier),
+                     variant.scale, variant.load_fraction, options.shard_worker_count.value_or(1),
+                     fmt::join(options.node_settings, " "));
+}
+
+absl::StatusOr<std::unique_ptr<PartGroup>> JoinParts(const RunResult& run,
+                                                     const LoadOptions& options,
+                                                     const Layout& layout,
+                                                     const std::function<bool()>& is_interrupted) {
+  if (options.part_index >= layout.parts.size()) {
+    return MakeInvalidArgument("part {} does not exist; the layout has {} parts, numbered from 0",
+                               options.part_index, layout.parts.size());
+  }
+  for (const WorkloadEvent& event : run.workload.events) {
+    if (event.action != Action::kRollingRestart) continue;
+    return MakeInvalidArgument("events[{}]: rolling_restart needs a run on one machine",
+                               event.file_index);
+  }
+  ASSIGN_OR_RETURN(const std::string description, DescribeRun(run.variant, options));
+  PartNetwork::Config config{.index = options.part_index, .is_interrupted = is_interrupted};
+  for (const LayoutPart& part : layout.parts) config.endpoints.push_back(part.endpoint);
+  ASSIGN_OR_RETURN(std::unique_ptr<PartGroup> parts, PartNetwork::Connect(std::move(config)));
+  const std::vector<std::string> descriptions = parts->GatherMessages(description);
+  RETURN_IF_ERROR(parts->GetStatus());
+  for (size_t part = 0; part < descriptions.size(); ++part) {
+    if (descriptions[part] == descriptions[0]) continue;
+    return MakeInvalidArgument("part {} has another workload, layout or option than part 0", part);
+  }
+  return parts;
 }
 
 }  // namespace
 
-absl::StatusOr<RunResult> RunLocally(const Workload& workload, const Variant& variant,
-                                     const LoadOptions& options, const cli::Context& context) {
+absl::StatusOr<RunResult> RunSeed(const Workload& workload, const Variant& variant,
+                                  const LoadOptions& options, const cli::Context& context) {
   RunResult result{variant};
   ASSIGN_OR_RETURN(result.workload, ApplyVariant(workload, variant));
-  absl::StatusOr<Execution> execution;
-  if (context.is_state_directory_explicit) {
-    execution = ExecuteLocally(result.workload, variant.seed, options, context.state_directory);
-  } else {
-    const os::DeferredInterrupts interrupts;
-    ASSIGN_OR_RETURN(const path state_directory, CreateTemporaryDirectory());
-    execution = ExecuteLocally(result.workload, variant.seed, options, state_directory);
-    CollectLogs(state_directory, options.GetReportPath(fmt::format("-seed-{}-logs", variant.seed)));
+  RaiseDescriptorLimit();
+  std::optional<os::DeferredInterrupts> interrupts(std::in_place);
+  const auto is_interrupted = [&] { return interrupts && interrupts->IsPending(); };
+  std::optional<Layout> layout;
+  auto parts = std::make_unique<PartGroup>();
+  if (!options.layout_path.empty()) {
+    ASSIGN_OR_RETURN(layout, LoadLayout(options.layout_path));
+    ASSIGN_OR_RETURN(parts, JoinParts(result, options, *layout, is_interrupted));
   }
+  path state_directory = context.state_directory;
+  if (!context.is_state_directory_explicit) {
+    ASSIGN_OR_RETURN(state_directory, CreateTemporaryDirectory());
+  }
+  ExecutionOptions execution_options{.parts = *parts,
+                                     .seed = variant.seed,
+                                     .share = {.heap_bytes = EstimateHeapBytes(result.workload)},
+                                     .report_progress = PrintProgress,
+                                     .is_interrupted = is_interrupted};
+  if (options.has_host_processes) execution_options.share.host_state_directory = state_directory;
+  const absl::StatusOr<Execution> execution =
+      layout ? ExecutePart(result.workload, execution_options, options, *layout, state_directory)
+             : ExecuteLocally(result.workload, execution_options, options, state_directory);
+  if (!context.is_state_directory_explicit)
+    CollectLogs(state_directory, options.GetReportPath(fmt::format("-seed-{}-logs", variant.seed)));
+  interrupts.reset();
   RETURN_IF_ERROR(execution.status());
   PrintProgress(fmt::format("checking {} flows", execution->record.flows.size()));
-  result.verdict = CheckRun(result.workload, execution->record, variant.tier);
+  result.verdict =
+      CheckRun(result.workload, execution->record, variant.tier, execution->clock_error, *parts);
+  RETURN_IF_ERROR(parts->GetStatus());
   result.start_time = FormatCalendarTime(execution->start_time);
-  return result;
-}
-
-absl::Status RunPart(const Workload& workload, const Variant& variant, const LoadOptions& options,
-                     const cli::Context& context) {
-  // Other parts still query this part's nodes just after the end of the run.
-  constexpr Duration kLingerTime = 3s;
-  ASSIGN_OR_RETURN(const Workload run_workload, ApplyVariant(workload, variant));
-  RETURN_IF_ERROR(ValidateForParts(run_workload));
-  ASSIGN_OR_RETURN(const Layout layout, LoadLayout(options.layout_path));
-  ASSIGN_OR_RETURN(const uint64_t workload_hash, HashWorkload(options.workload));
-  // Fails now, rather than after the run, if the record cannot be written.
-  RETURN_IF_ERROR(os::OpenFile(options.record_path, O_WRONLY | O_CREAT).status());
-
-  const os::DeferredInterrupts interrupts;
-  RaiseDescriptorLimit();
-  ExecutionOptions execution_options{
-      .seed = variant.seed,
-      .share = {.part_index = options.part_index, .heap_bytes = EstimateHeapBytes(run_workload)},
-      .start_time = absl::FromUnixSeconds(options.start_unix_s),
-      .report_progress = PrintProgress,
-      .is_interrupted = [&] { return interrupts.IsPending(); }};
-  for (const LayoutPart& part : layout.parts)
-    execution_options.share.thread_counts.push_back(part.thread_count);
-  ASSIGN_OR_RETURN(
-      const std::unique_ptr<Deployment> deployment,
-      StartPartDeployment(run_workload, layout, options.part_index, context.state_directory));
-  if (options.has_host_processes)
-    execution_options.share.host_state_directory = context.state_directory;
-  execution_options.share.routers = layout.parts[options.part_index].routers;
-  ASSIGN_OR_RETURN(const Execution execution,
-                   ExecuteWorkload(run_workload, *deployment, execution_options));
-  std::this_thread::sleep_for(kLingerTime);
-  const RunIdentity run{workload_hash, variant, options.start_unix_s, layout.parts.size()};
-  RETURN_IF_ERROR(SaveRecord(options.record_path, run, options.part_index, execution.record));
-  const size_t flow_count = execution.record.flows.size();
-  context.PrintResult(
-      {{"record", options.record_path.native()}, {"flow_count", flow_count}},
-      fmt::format("saved {} flows in {}", flow_count, options.record_path.native()));
-  return absl::OkStatus();
-}
-
-absl::StatusOr<RunResult> MergeParts(const Workload& workload, const LoadOptions& options) {
-  ASSIGN_OR_RETURN(const MergedRecord merged, LoadAndMergeRecords(options.merged_paths));
-  ASSIGN_OR_RETURN(const uint64_t workload_hash, HashWorkload(options.workload));
-  if (workload_hash != merged.run.workload_hash) {
-    return MakeInvalidArgument(
-        "the records are from another workload than {}, or from other --override values",
-        options.workload.path.native());
-  }
-  RunResult result{merged.run.variant};
-  ASSIGN_OR_RETURN(result.workload, ApplyVariant(workload, result.variant));
-  RETURN_IF_ERROR(ValidateRecord(merged.record, result.workload));
-  PrintProgress(fmt::format("checking {} flows", merged.record.flows.size()));
-  result.verdict = CheckRun(result.workload, merged.record, result.variant.tier,
-                            std::chrono::ceil<Micros>(options.clock_error));
-  result.start_time = FormatCalendarTime(absl::FromUnixSeconds(merged.run.start_unix_s));
   return result;
 }
 

@@ -1,1 +1,2 @@
 shardnat_add_library(load_deployment DEPENDS shardnat::cluster shardnat::load_driver)
+shardnat_add_bpf_program(load_deployment GetTrunkProgram)

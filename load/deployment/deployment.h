@@ -42,19 +42,21 @@ class Deployment {
 
   virtual const FabricAccess& GetFabric() const = 0;
   virtual operations::OperatorClient& GetOperator() = 0;
-  // Whether this process issues the operator commands and samples the routes.
-  virtual bool IsCoordinator() const = 0;
+  // Returns kUnavailable until a new cluster's border router uses every router.
+  virtual absl::Status CheckBorderRoutes() const = 0;
 
   // The nodes that any part of the run controls, including spare shards.
   virtual std::vector<Node> ListNodes() const = 0;
   virtual bool ControlsNode(Node node) const = 0;
-  virtual bool ShareMachine(Node first, Node second) const = 0;
+  virtual bool ShareFailureDomain(Node first, Node second) const = 0;
   // The latest process of each controlled node that has been started.
   virtual std::map<Node, os::ProcessIdentity> GetProcesses() const = 0;
   // The source of a shard's deliveries. Returns nullopt for a shard that has no machine.
   virtual std::optional<Ipv4Address> FindDeliveryAddress(Node shard) const = 0;
   // The kernel's drop counters on the controlled machines. See kernel_drops.h.
   virtual absl::StatusOr<CounterMap> ReadKernelDrops() const = 0;
+  // The drops between machines, which are the fault of the harness.
+  virtual absl::StatusOr<CounterMap> ReadOverlayDrops() const = 0;
 
   // These three take only controlled nodes. StartNode() also starts a spare shard.
   virtual absl::Status StartNode(Node node) = 0;

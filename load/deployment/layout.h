@@ -10,24 +10,27 @@
 
 namespace shardnat::load {
 
-// A gateway process that a part starts, and can therefore inject faults into.
-struct LayoutNode {
-  Node node;
-  std::vector<std::string> command;
-  Ipv4Address address;  // See NodeNetwork.
+struct LayoutPart {
+  // The part listens on this TCP port, and on the kOverlayReceiverCount UDP ports from it on.
+  Endpoint endpoint;
+  // Nodes are numbered in the order of the parts, so spare shards come last.
+  int etcd_member_count = 0;
+  int router_count = 0;
+  int shard_count = 0;
+  int thread_count = 0;
+  std::string failure_domain;  // Of its shards. By default, one of its own.
 };
 
-struct LayoutPart {
-  std::string bridge;
-  Ipv4Address address;  // That of `bridge`, and of the part's hosts.
-  int thread_count = 0;
-  std::vector<RouterId> routers;  // Those that its hosts use. Empty for all.
-  std::vector<LayoutNode> nodes;
-};
+inline constexpr uint16_t kOverlayReceiverCount = 4;
 
 struct Layout {
-  std::filesystem::path router_config;  // The configuration file of any router.
+  // A frame waits at most this long for others to the same part.
+  Duration flush_interval = 1ms;
   std::vector<LayoutPart> parts;
+
+  int SumCounts(int LayoutPart::*count) const;
+  // Returns the index of the part that runs `node`, which must exist.
+  size_t FindPart(Node node) const;
 };
 
 absl::StatusOr<Layout> LoadLayout(const std::filesystem::path& path);

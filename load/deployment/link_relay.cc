@@ -32,6 +32,9 @@ absl::StatusOr<std::unique_ptr<LinkRelay>> LinkRelay::Start(const cluster::Local
   ASSIGN_OR_RETURN(const cluster::Manifest manifest, cluster.GetManifest());
   ASSIGN_OR_RETURN(std::unique_ptr<io::EventLoop> loop, io::EventLoop::Create());
   std::unique_ptr<LinkRelay> relay(new LinkRelay(cluster, impairment, random, std::move(loop)));
+  for (const cluster::Machine& machine : manifest.machines)
+    relay->interface_indexes_[machine.GetUnderlayNumber()] =
+        manifest.GetSwitchInterfaceIndex(machine);
   RETURN_IF_ERROR(os::RunInNetworkNamespace(manifest.GetOperatorNamespace(), [&] {
     ASSIGN_OR_RETURN(const uint32_t device_index, relay->OpenDevice());
     for (cluster::Link& link : links) link.relay_interface_index = device_index;
@@ -97,9 +100,8 @@ InputState LinkRelay::ReadDevice() {
 Time LinkRelay::Poll(Time now, InputState /*input_state*/) {
   while (const std::optional<std::vector<uint8_t>> frame = delay_line_.PopDuePacket(now)) {
     const uint32_t port_number = Load16(frame->data() + ETH_ALEN - sizeof(uint16_t));
-    const sockaddr_ll port{
-        .sll_family = AF_PACKET,
-        .sll_ifindex = static_cast<int>(cluster::GetPortInterfaceIndex(port_number))};
+    const sockaddr_ll port{.sll_family = AF_PACKET,
+                           .sll_ifindex = static_cast<int>(interface_indexes_[port_number])};
     sendto(output_socket_.Get(), frame->data(), frame->size(), 0,
            reinterpret_cast<const sockaddr*>(&port), sizeof(port));
   }

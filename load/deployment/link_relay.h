@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <thread>
 #include <vector>
@@ -39,6 +40,7 @@ class LinkRelay final : private NodeCore {
   const LinkImpairment impairment_;
   DelayLine<std::vector<uint8_t>> delay_line_;
   std::unique_ptr<io::EventLoop> loop_;
+  std::map<uint32_t, uint32_t> interface_indexes_;  // By the underlay number of a destination.
   os::FileDescriptor device_;
   os::FileDescriptor output_socket_;
   cluster::CutId cut_ = cluster::kNoCut;  // Diverts the links.

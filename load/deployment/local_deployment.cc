@@ -1,6 +1,7 @@
 #include "load/deployment/local_deployment.h"
 
 #include <algorithm>
+#include <bit>
 #include <cstdio>
 #include <mutex>
 
@@ -10,35 +11,23 @@
 #include "load/deployment/gateway_settings.h"
 #include "load/deployment/kernel_drops.h"
 #include "load/deployment/link_relay.h"
-#include "os/network_namespace.h"
+#include "load/deployment/overlay.h"
+#include "load/deployment/part_cluster.h"
+#include "os/parallel.h"
 
 namespace shardnat::load {
 namespace {
 
 using cluster::MachineKind;
 
-constexpr std::string_view kGuestName = "load";
-
-absl::StatusOr<io::MacAddress> ReadMacAddress(const cluster::Machine& machine) {
-  io::MacAddress address{};
-  RETURN_IF_ERROR(os::RunInNetworkNamespace(machine.network_namespace, [&] {
-    ASSIGN_OR_RETURN(const io::NetworkInterface interface, io::NetworkInterface::Open("eth0"));
-    ASSIGN_OR_RETURN(address, interface.GetMacAddress());
-    return absl::OkStatus();
-  }));
-  return address;
-}
-
-absl::StatusOr<LocalUnderlay> DescribeUnderlay(const cluster::Manifest& manifest,
-                                               const cluster::Machine& guest) {
-  LocalUnderlay underlay{
-      .switch_namespace = manifest.GetOperatorNamespace(),
-      .border_namespace = manifest.GetMachines(MachineKind::kBorder).front().network_namespace};
-  ASSIGN_OR_RETURN(underlay.host_mac_address, ReadMacAddress(guest));
+LocalUnderlay DescribeUnderlay(const cluster::Manifest& manifest, const cluster::Machine& guest) {
+  const cluster::Machine border = manifest.GetMachines(MachineKind::kBorder).front();
+  LocalUnderlay underlay{.switch_namespace = manifest.GetOperatorNamespace(),
+                         .server_namespace = (manifest.IsPart() ? guest : border).network_namespace,
+                         .host_mac_address = guest.GetMacAddressBytes()};
   for (const cluster::Machine& router : manifest.GetMachines(MachineKind::kRouter)) {
-    ASSIGN_OR_RETURN(const io::MacAddress mac_address, ReadMacAddress(router));
     underlay.routers.push_back(
-        {router.address, mac_address, cluster::GetPortInterfaceIndex(router.GetUnderlayNumber())});
+        {router.address, router.GetMacAddressBytes(), manifest.GetSwitchInterfaceIndex(router)});
   }
   return underlay;
 }
@@ -51,6 +40,8 @@ class LocalDeployment final : public Deployment {
   ~LocalDeployment() override {
     operator_.reset();
     announcement_relays_.clear();
+    overlay_.reset();
+    border_routes_.reset();
     if (!owns_cluster_) return;
     if (const absl::Status status = cluster_.Destroy(); !status.ok()) {
       fmt::print(stderr, "shardnat: cannot remove the cluster: {}\n",
@@ -58,7 +49,7 @@ class LocalDeployment final : public Deployment {
     }
   }
 
-  absl::Status Connect(const Topology& topology) {
+  absl::Status Connect(const Topology& topology, const std::string& guest_name) {
     ASSIGN_OR_RETURN(const cluster::Manifest manifest, cluster_.GetManifest());
     const cluster::ClusterOptions& options = manifest.options;
     if (options.shard_count < topology.shard_count) {
@@ -73,30 +64,67 @@ class LocalDeployment final : public Deployment {
     const cluster::Machine router = manifest.GetMachines(MachineKind::kRouter).front();
     ASSIGN_OR_RETURN(fabric_, LoadFabricAccess({manifest.GetConfigPath(router),
                                                 cluster::GetNodeSettings(manifest, router)}));
-    ASSIGN_OR_RETURN(const cluster::Machine guest, cluster_.AddGuestMachine(kGuestName));
+    ASSIGN_OR_RETURN(const cluster::Machine guest, cluster_.AddGuestMachine(guest_name));
     fabric_.network_namespace = guest.network_namespace;
     ASSIGN_OR_RETURN(operator_, operations::OperatorClient::Open(manifest.state_directory));
     const cluster::Machine border = manifest.GetMachines(MachineKind::kBorder).front();
     fabric_.host_address = guest.address;
-    ASSIGN_OR_RETURN(fabric_.local_underlay, DescribeUnderlay(manifest, guest));
-    border_name_ = border.name;
+    fabric_.underlay = DescribeUnderlay(manifest, guest);
+    fabric_.underlay.border_routes = &border_routes_.emplace(fabric_.underlay);
+    if (!border.is_remote)
+      RETURN_IF_ERROR(border_routes_->FollowKernelRoutes(border.network_namespace));
+    public_peers_ = {border.name, guest.name};
+    for (const cluster::Machine& other : manifest.GetMachines(MachineKind::kGuest)) {
+      if (other.is_remote) public_peers_.push_back(other.name);
+    }
     route_propagation_ = topology.route_propagation;
     return DelayAnnouncements(manifest);
   }
 
+  // After Connect().
+  absl::Status StartPart(const Topology& topology, const Layout& layout, PartGroup& parts) {
+    layout_ = layout;
+    part_index_ = parts.GetIndex();
+    ASSIGN_OR_RETURN(const cluster::Manifest manifest, cluster_.GetManifest());
+    ASSIGN_OR_RETURN(overlay_, Overlay::Start(*layout_, part_index_, manifest, fabric_.underlay,
+                                              *border_routes_));
+    RETURN_IF_ERROR(parts.WaitForAllParts());
+    RETURN_IF_ERROR(os::RunInParallel(manifest.machines.size(), [&](size_t index) {
+      const cluster::Machine& machine = manifest.machines[index];
+      const bool is_spare =
+          machine.kind == MachineKind::kShard && machine.index >= topology.shard_count;
+      if (machine.is_remote || !machine.RunsNode() || is_spare) return absl::OkStatus();
+      return cluster_.StartNode(machine.name);
+    }));
+    return parts.WaitForAllParts();
+  }
+
   const FabricAccess& GetFabric() const override { return fabric_; }
   operations::OperatorClient& GetOperator() override { return *operator_; }
-  bool IsCoordinator() const override { return true; }
+  absl::Status CheckBorderRoutes() const override {
+    const size_t router_count = std::popcount(border_routes_->GetRouterMask());
+    if (!layout_ || router_count == fabric_.routers.size()) return absl::OkStatus();
+    return MakeError(absl::StatusCode::kUnavailable, "the border router uses {} of {} routers",
+                     router_count, fabric_.routers.size());
+  }
   std::vector<Node> ListNodes() const override { return nodes_; }
-  bool ControlsNode(Node) const override { return true; }
-  bool ShareMachine(Node first, Node second) const override { return first == second; }
+  bool ControlsNode(Node node) const override {
+    return !layout_ || layout_->FindPart(node) == part_index_;
+  }
+  bool ShareFailureDomain(Node first, Node second) const override {
+    const auto get_domain = [this](Node node) {
+      return layout_->parts[layout_->FindPart(node)].failure_domain;
+    };
+    return first == second || (layout_ && get_domain(first) == get_domain(second));
+  }
 
   std::map<Node, os::ProcessIdentity> GetProcesses() const override {
     std::map<Node, os::ProcessIdentity> processes;
     const absl::StatusOr<cluster::Manifest> manifest = cluster_.GetManifest();
     if (!manifest.ok()) return processes;
     for (const Node node : nodes_) {
-      if (const auto machine = manifest->FindMachine(node.GetName()); machine.ok()) {
+      if (const auto machine = manifest->FindMachine(node.GetName());
+          machine.ok() && !machine->is_remote) {
         processes[node] = machine->process;
       }
     }
@@ -114,11 +142,21 @@ class LocalDeployment final : public Deployment {
     ASSIGN_OR_RETURN(const cluster::Manifest manifest, cluster_.GetManifest());
     CounterMap total;
     for (const cluster::Machine& machine : manifest.machines) {
+      if (machine.is_remote) continue;
       ASSIGN_OR_RETURN(const CounterMap drops, ReadNamespaceDrops(machine.network_namespace));
       for (const auto& [name, count] : drops) total[machine.name + "." + name] = count;
     }
     ASSIGN_OR_RETURN(total["backlog"], ReadBacklogDropCount());
     return total;
+  }
+
+  absl::StatusOr<CounterMap> ReadOverlayDrops() const override {
+    if (!overlay_) return CounterMap();
+    ASSIGN_OR_RETURN(const CounterMap switch_drops,
+                     ReadNamespaceDrops(fabric_.underlay.switch_namespace));
+    CounterMap drops = overlay_->GetDropCounters();
+    for (const auto& [name, count] : switch_drops) drops["frames at " + name] = count;
+    return drops;
   }
 
   absl::Status StartNode(Node node) override {
@@ -160,6 +198,7 @@ class LocalDeployment final : public Deployment {
   absl::Status DelayAnnouncements(const cluster::Manifest& manifest) {
     if (route_propagation_ == 0s) return absl::OkStatus();
     for (const cluster::Machine& shard : manifest.GetMachines(MachineKind::kShard)) {
+      if (shard.is_remote) continue;
       std::unique_ptr<LinkRelay>& relay = announcement_relays_[shard.name];
       if (relay != nullptr) continue;
       std::vector<cluster::Link> links;
@@ -181,8 +220,8 @@ class LocalDeployment final : public Deployment {
       machine_links.push_back({source.GetName(), destination.GetName()});
       if (source.role != Role::kShard || destination.role != Role::kRouter) continue;
       if (++router_counts[source] != fabric_.routers.size()) continue;
-      machine_links.push_back({source.GetName(), border_name_});
-      machine_links.push_back({source.GetName(), std::string(kGuestName)});
+      for (const std::string& peer : public_peers_)
+        machine_links.push_back({source.GetName(), peer});
     }
     return machine_links;
   }
@@ -192,7 +231,12 @@ class LocalDeployment final : public Deployment {
   std::vector<Node> nodes_;
   FabricAccess fabric_;
   std::unique_ptr<operations::OperatorClient> operator_;
-  std::string border_name_;
+  std::optional<BorderRoutes> border_routes_;
+  std::vector<std::string> public_peers_;  // The machines to which shards send translated packets.
+  // These three are only for a part of a cluster on several machines.
+  std::optional<Layout> layout_;
+  size_t part_index_ = 0;
+  std::unique_ptr<Overlay> overlay_;
   Micros route_propagation_{};
   std::mutex spare_shard_mutex_;
   // By the shard's name. Guarded by spare_shard_mutex_.
@@ -204,15 +248,12 @@ absl::StatusOr<std::unique_ptr<Deployment>> ConnectToCluster(
     bool owns_cluster) {
   RETURN_IF_ERROR(cluster.status());
   auto deployment = std::make_unique<LocalDeployment>(*cluster, owns_cluster);
-  RETURN_IF_ERROR(deployment->Connect(workload.topology));
+  RETURN_IF_ERROR(deployment->Connect(workload.topology, "load"));
   return deployment;
 }
 
-}  // namespace
-
-absl::StatusOr<std::unique_ptr<Deployment>> CreateLocalDeployment(
-    const Workload& workload, const std::filesystem::path& state_directory,
-    cluster::ClusterOptions options) {
+cluster::ClusterOptions AddWorkloadOptions(const Workload& workload,
+                                           cluster::ClusterOptions options) {
   options.shard_count = workload.topology.shard_count;
   options.spare_shard_count = workload.topology.spare_shard_count;
   options.router_count = workload.topology.router_count;
@@ -221,7 +262,29 @@ absl::StatusOr<std::unique_ptr<Deployment>> CreateLocalDeployment(
   // The cluster gives each node the keys that it knows.
   const std::vector<std::string> settings = GetGatewaySettings(workload);
   options.settings.insert(options.settings.begin(), settings.begin(), settings.end());
+  return options;
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Deployment>> CreateLocalDeployment(
+    const Workload& workload, const std::filesystem::path& state_directory,
+    cluster::ClusterOptions options) {
+  options = AddWorkloadOptions(workload, std::move(options));
   return ConnectToCluster(workload, cluster::LocalCluster::Create(state_directory, options), true);
+}
+
+absl::StatusOr<std::unique_ptr<Deployment>> CreatePartDeployment(
+    const Workload& workload, const std::filesystem::path& state_directory,
+    cluster::ClusterOptions options, const Layout& layout, PartGroup& parts) {
+  options = AddWorkloadOptions(workload, std::move(options));
+  options.shard_count += std::exchange(options.spare_shard_count, 0);
+  ASSIGN_OR_RETURN(const cluster::LocalCluster cluster,
+                   CreatePartCluster(layout, parts, state_directory, options));
+  auto deployment = std::make_unique<LocalDeployment>(cluster, /*owns_cluster=*/true);
+  RETURN_IF_ERROR(deployment->Connect(workload.topology, GetGuestName(parts.GetIndex())));
+  RETURN_IF_ERROR(deployment->StartPart(workload.topology, layout, parts));
+  return deployment;
 }
 
 absl::StatusOr<std::unique_ptr<Deployment>> OpenLocalDeployment(

@@ -5,6 +5,8 @@
 
 #include "cluster/cluster_options.h"
 #include "load/deployment/deployment.h"
+#include "load/deployment/layout.h"
+#include "load/record/part_group.h"
 
 namespace shardnat::load {
 
@@ -13,6 +15,12 @@ namespace shardnat::load {
 absl::StatusOr<std::unique_ptr<Deployment>> CreateLocalDeployment(
     const Workload& workload, const std::filesystem::path& state_directory,
     cluster::ClusterOptions options);
+
+// Like CreateLocalDeployment(), for this part's share of a cluster on several machines. Returns
+// once all parts have started their nodes. No shard is a member yet.
+absl::StatusOr<std::unique_ptr<Deployment>> CreatePartDeployment(
+    const Workload& workload, const std::filesystem::path& state_directory,
+    cluster::ClusterOptions options, const Layout& layout, PartGroup& parts);
 
 // Uses the local cluster that runs in `state_directory`, and leaves it running.
 absl::StatusOr<std::unique_ptr<Deployment>> OpenLocalDeployment(

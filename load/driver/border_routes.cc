@@ -8,12 +8,13 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "base/status.h"
+#include "os/network_namespace.h"
 
 namespace shardnat::load {
 namespace {
 
 constexpr Duration kPollInterval = 5ms;
-constexpr size_t kMaxRouterCount = 64;
 
 // Returns the routers that are gateways in `attributes`, which are those of a route or a next hop.
 uint64_t ParseRouterMask(Bytes attributes, std::span<const RouterPort> routers) {
@@ -40,28 +41,30 @@ uint64_t ParseRouterMask(Bytes attributes, std::span<const RouterPort> routers) 
 
 }  // namespace
 
-BorderRoutes::BorderRoutes(const LocalUnderlay& underlay, io::NetlinkSocket netlink)
-    : underlay_(underlay), netlink_(std::move(netlink)) {
-  if (underlay.routers.size() > kMaxRouterCount) return;
-  thread_ = std::jthread([this](const std::stop_token& stop) {
-    for (; !stop.stop_requested(); std::this_thread::sleep_for(kPollInterval)) {
-      router_mask_ = ReadRouterMask();
-    }
+absl::Status BorderRoutes::FollowKernelRoutes(const std::string& border_namespace) {
+  return os::RunInNetworkNamespace(border_namespace, [&] {
+    ASSIGN_OR_RETURN(io::NetlinkSocket netlink, io::NetlinkSocket::Open());
+    thread_ =
+        std::jthread([this, netlink = std::move(netlink)](const std::stop_token& stop) mutable {
+          for (; !stop.stop_requested(); std::this_thread::sleep_for(kPollInterval))
+            SetRouterMask(ReadRouterMask(netlink));
+        });
+    return absl::OkStatus();
   });
 }
 
 const RouterPort* BorderRoutes::SelectRouter(uint32_t flow_hash) const {
-  uint64_t mask = router_mask_.load(std::memory_order_relaxed);
+  uint64_t mask = GetRouterMask();
   if (mask == 0) return nullptr;
   for (uint32_t count = flow_hash % std::popcount(mask); count > 0; --count) mask &= mask - 1;
   return &underlay_.routers[std::countr_zero(mask)];
 }
 
-uint64_t BorderRoutes::ReadRouterMask() {
+uint64_t BorderRoutes::ReadRouterMask(io::NetlinkSocket& netlink) const {
   std::optional<uint64_t> mask;
-  netlink_.BeginRequest(RTM_GETROUTE, NLM_F_DUMP, rtmsg{.rtm_family = AF_INET});
+  netlink.BeginRequest(RTM_GETROUTE, NLM_F_DUMP, rtmsg{.rtm_family = AF_INET});
   const absl::Status status =
-      netlink_.SendRequest("cannot list the routes", [&](const nlmsghdr& reply) {
+      netlink.SendRequest("cannot list the routes", [&](const nlmsghdr& reply) {
         const Bytes payload(static_cast<const uint8_t*>(mnl_nlmsg_get_payload(&reply)),
                             mnl_nlmsg_get_payload_len(&reply));
         if (LoadUnaligned<rtmsg>(payload.data()).rtm_protocol != RTPROT_BIRD) return;

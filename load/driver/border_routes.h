@@ -12,18 +12,23 @@ namespace shardnat::load {
 // servers' packets can bypass it and still avoid the routers that it avoids. Thread-safe.
 class BorderRoutes {
  public:
-  // `netlink` belongs to the border router's namespace. `underlay` must outlive this object.
-  BorderRoutes(const LocalUnderlay& underlay, io::NetlinkSocket netlink);
+  // `underlay` must outlive this object.
+  explicit BorderRoutes(const LocalUnderlay& underlay) : underlay_(underlay) {}
+
+  // Starts to poll the routes of the border router's namespace.
+  absl::Status FollowKernelRoutes(const std::string& border_namespace);
+  // Bit N stands for LocalUnderlay::routers[N]. A part without the border router sets the mask.
+  uint64_t GetRouterMask() const { return router_mask_.load(std::memory_order_relaxed); }
+  void SetRouterMask(uint64_t mask) { router_mask_.store(mask, std::memory_order_relaxed); }
 
   // Returns one of the routers that are next hops of every prefix, or null if there is none.
   const RouterPort* SelectRouter(uint32_t flow_hash) const;
 
  private:
-  uint64_t ReadRouterMask();
+  uint64_t ReadRouterMask(io::NetlinkSocket& netlink) const;
 
   const LocalUnderlay& underlay_;
-  io::NetlinkSocket netlink_;
-  std::atomic<uint64_t> router_mask_ = 0;  // Bit N stands for LocalUnderlay::routers[N].
+  std::atomic<uint64_t> router_mask_ = 0;
   std::jthread thread_;
 };
 

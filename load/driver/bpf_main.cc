@@ -28,7 +28,7 @@ uint32_t SelectQueue(const CaptureTable& table, const uint8_t* frame, const uint
   if (!bpf::IsIpv4(frame, end)) return kNoQueue;
   const uint32_t address = Load32(frame + bpf::kIpOffset + ipv4::kDestinationOffset);
   if (address - table.first_server_address.value < table.server_address_count) {
-    return ReadGenerator(frame, end);
+    return ReadGenerator(frame, end) - table.first_generator;
   }
   Endpoint source;
   Endpoint destination;

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -20,17 +19,20 @@ inline TenantId GetTenantId(uint32_t tenant_index) {
   return TenantId{kFirstSimulatedId + tenant_index};
 }
 
+class BorderRoutes;
+
 // A router on the switch of a local cluster.
 struct RouterPort {
   Ipv4Address address;
   io::MacAddress mac_address{};
-  uint32_t interface_index = 0;  // Of its switch port.
+  uint32_t interface_index = 0;  // Of its switch port, or of the trunk.
 };
 
 // The network of a local cluster.
 struct LocalUnderlay {
   std::string switch_namespace;
-  std::string border_namespace;
+  std::string server_namespace;
+  const BorderRoutes* border_routes = nullptr;
   io::MacAddress host_mac_address{};  // That of FabricAccess::host_address.
   std::vector<RouterPort> routers;
 };
@@ -42,7 +44,7 @@ struct FabricAccess {
   wire::LinkSettings link;
   std::string network_namespace;  // In which to open their sockets; empty for the caller's.
   Ipv4Address host_address;       // Of `network_namespace`.
-  std::optional<LocalUnderlay> local_underlay;
+  LocalUnderlay underlay;
 };
 
 }  // namespace shardnat::load

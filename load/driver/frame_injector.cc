@@ -57,27 +57,30 @@ bool FrameInjector::TryAddDatagrams(Endpoint source, const DatagramTrain& train)
   if (router == underlay_.routers.end()) return false;
   for (Bytes remaining = train.bytes; !remaining.empty();) {
     const size_t size = std::min<size_t>(train.segment_size, remaining.size());
-    AddFrame(*router, BuildHeaders(source, train.destination, size), remaining.first(size));
+    AddRouterFrame(*router, BuildHeaders(source, train.destination, size), remaining.first(size));
     remaining = remaining.subspan(size);
   }
   return true;
 }
 
 void FrameInjector::AddPacket(const RouterPort& router, Bytes packet) {
-  AddFrame(router, {}, packet);
+  AddRouterFrame(router, {}, packet);
 }
 
-void FrameInjector::AddFrame(const RouterPort& router, Bytes headers, Bytes body) {
+void FrameInjector::AddRouterFrame(const RouterPort& router, Bytes headers, Bytes body) {
   constexpr std::array<uint8_t, 2> kEtherType = {ETH_P_IP >> 8, ETH_P_IP & 0xff};
+  AddFrame(router.interface_index,
+           {router.mac_address, underlay_.host_mac_address, kEtherType, headers, body});
+}
+
+void FrameInjector::AddFrame(uint32_t interface_index, std::initializer_list<Bytes> pieces) {
   Frame& frame = frames_[frame_count_++];
   frame.port = {.sll_family = AF_PACKET,
                 .sll_protocol = htons(ETH_P_IP),
-                .sll_ifindex = static_cast<int>(router.interface_index)};
+                .sll_ifindex = static_cast<int>(interface_index)};
   frame.bytes.clear();
-  for (const Bytes part : {Bytes(router.mac_address), Bytes(underlay_.host_mac_address),
-                           Bytes(kEtherType), headers, body}) {
-    frame.bytes.insert(frame.bytes.end(), part.begin(), part.end());
-  }
+  for (const Bytes piece : pieces)
+    frame.bytes.insert(frame.bytes.end(), piece.begin(), piece.end());
   if (frame_count_ == kBatchSize) FlushFrames();
 }
 

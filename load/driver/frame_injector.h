@@ -4,6 +4,7 @@
 
 #include <array>
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include "absl/status/statusor.h"
@@ -24,8 +25,12 @@ class FrameInjector {
   // Returns false unless the destination of `train` is a router.
   bool TryAddDatagrams(Endpoint source, const DatagramTrain& train);
   void AddPacket(const RouterPort& router, Bytes packet);
+  // Adds the concatenation of `pieces` as one frame, for the interface of the switch with that
+  // index.
+  void AddFrame(uint32_t interface_index, std::initializer_list<Bytes> pieces);
   void FlushFrames();
 
+  uint64_t TakeDropCount() { return std::exchange(drop_count_, 0); }
   void AddDropCounters(CounterMap& total) const { total["frame_send_failed"] += drop_count_; }
 
  private:
@@ -38,7 +43,7 @@ class FrameInjector {
 
   explicit FrameInjector(const LocalUnderlay& underlay) : underlay_(underlay) {}
 
-  void AddFrame(const RouterPort& router, Bytes headers, Bytes body);
+  void AddRouterFrame(const RouterPort& router, Bytes headers, Bytes body);
 
   const LocalUnderlay& underlay_;
   os::FileDescriptor socket_;

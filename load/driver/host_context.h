@@ -77,9 +77,9 @@ struct HostContext {
   const GeneratorConfig& config;
   Generator& generator;
   io::EventLoop& loop;
-  uint64_t first_vm_id = 0;                 // The VmId of VM 0 of the population.
-  const PacketCapture* capture = nullptr;   // Optional. The thread reads queue `config.id`.
-  std::unique_ptr<FrameInjector> injector;  // Only in a local cluster.
+  uint64_t first_vm_id = 0;                // The VmId of VM 0 of the population.
+  const PacketCapture* capture = nullptr;  // Optional. The thread reads queue `config.id`.
+  std::unique_ptr<FrameInjector> injector;
   Time run_start = kNever;
   io::ReceiveBatch receive_batch;
   std::vector<uint8_t> captured_datagram;  // A writable copy, for the agent.

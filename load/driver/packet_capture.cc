@@ -3,6 +3,8 @@
 #include <bpf/bpf.h>
 #include <net/if.h>
 
+#include <set>
+
 #include "base/status.h"
 #include "os/network_namespace.h"
 #include "os/system_error.h"
@@ -22,19 +24,22 @@ constexpr size_t kMaxCaptureReadCount = 1024;
 
 absl::StatusOr<std::unique_ptr<PacketCapture>> PacketCapture::Create(const FabricAccess& fabric,
                                                                      Ipv4Prefix server_prefix,
+                                                                     int first_generator,
                                                                      int queue_count) {
   std::unique_ptr<PacketCapture> capture(new PacketCapture());
   RETURN_IF_ERROR(capture->LoadProgram(queue_count));
   capture->table_->first_server_address = server_prefix.base;
   capture->table_->server_address_count = server_prefix.GetAddressCount();
   capture->table_->host_address = fabric.host_address;
-  RETURN_IF_ERROR(capture->AttachProgram(fabric.local_underlay.value().border_namespace));
-  RETURN_IF_ERROR(capture->AttachProgram(fabric.network_namespace));
+  capture->table_->first_generator = first_generator;
+  for (const std::string& network_namespace :
+       std::set{fabric.underlay.server_namespace, fabric.network_namespace})
+    RETURN_IF_ERROR(capture->AttachProgram(network_namespace));
   return capture;
 }
 
-void PacketCapture::AddHostPort(uint16_t port, size_t queue_index) const {
-  tunnel::StoreShared(table_->queue_numbers[port], queue_index + 1);
+void PacketCapture::AddHostPort(uint16_t port, size_t generator) const {
+  tunnel::StoreShared(table_->queue_numbers[port], generator - table_->first_generator + 1);
 }
 
 void PacketCapture::RemoveHostPort(uint16_t port) const {
@@ -42,8 +47,8 @@ void PacketCapture::RemoveHostPort(uint16_t port) const {
 }
 
 InputState PacketCapture::ReadPackets(
-    size_t queue_index, absl::FunctionRef<void(Time arrival_time, Bytes packet)> receive) const {
-  const size_t count = queues_.at(queue_index)
+    size_t generator, absl::FunctionRef<void(Time arrival_time, Bytes packet)> receive) const {
+  const size_t count = queues_.at(generator - table_->first_generator)
                            ->ReadRecords(kMaxCaptureReadCount,
                                          [receive](const bpf::RecordHeader& header, Bytes packet) {
                                            receive(Time(Duration(header.arrival_time_ns)), packet);

@@ -19,17 +19,18 @@ namespace shardnat::load {
 // packet whose queue is full continues to its socket or TUN device. See journal/load-rig.md.
 class PacketCapture {
  public:
-  // A server's packet goes to the queue whose index is the generator of its tag.
+  // A server's packet goes to the queue of the generator in its tag.
   static absl::StatusOr<std::unique_ptr<PacketCapture>> Create(const FabricAccess& fabric,
                                                                Ipv4Prefix server_prefix,
+                                                               int first_generator,
                                                                int queue_count);
 
   // For the datagrams to `port` of the hosts' address. Thread-safe.
-  void AddHostPort(uint16_t port, size_t queue_index) const;
+  void AddHostPort(uint16_t port, size_t generator) const;
   void RemoveHostPort(uint16_t port) const;
 
   // Passes a bounded number of IPv4 packets to `receive`. The queue's one reader must poll it.
-  InputState ReadPackets(size_t queue_index,
+  InputState ReadPackets(size_t generator,
                          absl::FunctionRef<void(Time arrival_time, Bytes packet)> receive) const;
 
  private:

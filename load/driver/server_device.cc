@@ -15,9 +15,8 @@ constexpr int kServerQueuePacketCount = 16'384;
 }  // namespace
 
 absl::StatusOr<ServerDevice> ServerDevice::Create(const std::string& network_namespace,
-                                                  size_t part_index, Ipv4Prefix server_prefix,
-                                                  int queue_count) {
-  const std::string name = fmt::format("servers{}", part_index);
+                                                  Ipv4Prefix server_prefix, int queue_count) {
+  const std::string name = "servers";
   ServerDevice device(network_namespace, name);
   RETURN_IF_ERROR(os::RunInNetworkNamespace(network_namespace, [&] {
     if (if_nametoindex(name.c_str()) != 0) {

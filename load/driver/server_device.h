@@ -14,8 +14,7 @@ namespace shardnat::load {
 class ServerDevice {
  public:
   static absl::StatusOr<ServerDevice> Create(const std::string& network_namespace,
-                                             size_t part_index, Ipv4Prefix server_prefix,
-                                             int queue_count);
+                                             Ipv4Prefix server_prefix, int queue_count);
 
   // The kernel spreads the flows over the queues.
   io::TunDevice& GetQueue(size_t index) const { return *queues_.at(index); }

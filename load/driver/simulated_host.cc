@@ -59,7 +59,6 @@ absl::Status SimulatedHost::StartAgent() {
       host::HostEnvironment{.listen = socket_.GetLocalEndpoint(),
                             .saved_map = saved_map_,
                             .report_map = [this](const auto& map) { saved_map_ = map; },
-                            .announces_attachments = false,
                             .sends_socket_probes = false,
                             .flow_memory = flow_memory_},
       Random::CreateFromEntropy(), sender, context_.events, vm_sink);
@@ -179,7 +178,6 @@ void SimulatedHost::WritePacket(VmId vm, Bytes packet) {
 }
 
 void SimulatedHost::TransmitDatagrams(std::span<const DatagramTrain> trains) {
-  if (context_.injector == nullptr) return socket_.Send(trains);
   // The system call runs the XDP programs of the routers and shards.
   const HostStopwatch::Scope scope(context_.stopwatch, false);
   for (const DatagramTrain& train : trains) {

@@ -22,20 +22,6 @@ uint64_t DrawFirstVmId() {
   return kSimulatedVmBit | (Random::CreateFromEntropy()() & kBlockMask);
 }
 
-absl::StatusOr<FabricAccess> SelectRouters(FabricAccess fabric, std::span<const RouterId> ids) {
-  if (ids.empty()) return fabric;
-  for (const RouterId id : ids) {
-    if (std::ranges::count(fabric.routers, id, &wire::RouterAddress::id) == 0) {
-      return MakeInvalidArgument(
-          "this part's routers include {}, which router_config does not list", ToString(id));
-    }
-  }
-  std::erase_if(fabric.routers, [ids](const wire::RouterAddress& router) {
-    return std::ranges::count(ids, router.id) == 0;
-  });
-  return fabric;
-}
-
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<TrafficDriver>> TrafficDriver::Create(
@@ -46,7 +32,7 @@ absl::StatusOr<std::unique_ptr<TrafficDriver>> TrafficDriver::Create(
   const std::span<const int> earlier_counts = all_counts.first(share.part_index);
   const int thread_count = all_counts[share.part_index];
   if (thread_count == 0) return driver;
-  ASSIGN_OR_RETURN(driver->fabric_, SelectRouters(fabric, share.routers));
+  driver->fabric_ = fabric;
 
   const auto count_generating_parts = [](std::span<const int> counts) {
     return counts.size() - std::count(counts.begin(), counts.end(), 0);
@@ -68,7 +54,7 @@ absl::StatusOr<std::unique_ptr<TrafficDriver>> TrafficDriver::Create(
     RETURN_IF_ERROR(
         driver->StartHostProcesses(config, std::span(host_groups).subspan(first_id, thread_count)));
   }
-  RETURN_IF_ERROR(driver->OpenDevices(share.part_index, thread_count));
+  RETURN_IF_ERROR(driver->OpenDevices(first_id, thread_count));
   const auto create_threads = [&] {
     for (int id = first_id; id < first_id + thread_count; ++id) {
       GeneratorConfig config{workload,       driver->population_,       driver->internet_,
@@ -80,7 +66,7 @@ absl::StatusOr<std::unique_ptr<TrafficDriver>> TrafficDriver::Create(
           auto thread,
           TrafficThread::Create(std::move(config), driver->fabric_, first_vm_id, driver->threads_,
                                 {driver->server_device_->GetQueue(id - first_id), vm_network,
-                                 driver->capture_.get(), driver->border_routes_.get()}));
+                                 driver->capture_.get()}));
       driver->threads_.push_back(std::move(thread));
     }
     return absl::OkStatus();
@@ -189,20 +175,13 @@ absl::Status TrafficDriver::StartHostProcesses(HostProcesses::Config config,
   return absl::OkStatus();
 }
 
-absl::Status TrafficDriver::OpenDevices(size_t part_index, int thread_count) {
-  const std::optional<LocalUnderlay>& underlay = fabric_.local_underlay;
-  ASSIGN_OR_RETURN(server_device_,
-                   ServerDevice::Create(underlay ? underlay->border_namespace : "", part_index,
-                                        internet_.prefix, thread_count));
-  if (!underlay) return absl::OkStatus();
-  if (fabric_.link.underlay_mtu <= kMaxXdpMtu) {
-    ASSIGN_OR_RETURN(capture_, PacketCapture::Create(fabric_, internet_.prefix, thread_count));
-  }
-  return os::RunInNetworkNamespace(underlay->border_namespace, [&] {
-    ASSIGN_OR_RETURN(io::NetlinkSocket netlink, io::NetlinkSocket::Open());
-    border_routes_ = std::make_unique<BorderRoutes>(*underlay, std::move(netlink));
-    return absl::OkStatus();
-  });
+absl::Status TrafficDriver::OpenDevices(int first_generator, int thread_count) {
+  ASSIGN_OR_RETURN(server_device_, ServerDevice::Create(fabric_.underlay.server_namespace,
+                                                        internet_.prefix, thread_count));
+  if (fabric_.link.underlay_mtu > kMaxXdpMtu) return absl::OkStatus();
+  ASSIGN_OR_RETURN(capture_,
+                   PacketCapture::Create(fabric_, internet_.prefix, first_generator, thread_count));
+  return absl::OkStatus();
 }
 
 absl::Status TrafficDriver::CallOnEachThread(

@@ -6,7 +6,6 @@
 #include <span>
 #include <vector>
 
-#include "load/driver/border_routes.h"
 #include "load/driver/host_processes.h"
 #include "load/driver/server_device.h"
 #include "load/driver/traffic_thread.h"
@@ -17,8 +16,6 @@ namespace shardnat::load {
 struct TrafficShare {
   std::vector<int> thread_counts;  // For each part. A part with no thread generates no traffic.
   size_t part_index = 0;
-  // Those that this part's traffic enters and leaves by. Empty for all.
-  std::vector<RouterId> routers;
   std::vector<int> cpus;  // One for each thread of this part. Empty for no pinning.
   size_t heap_bytes = 0;  // That the threads of all parts together touch before the run.
   // If set, each host agent is a process of its own, with its files under this directory.
@@ -59,7 +56,7 @@ class TrafficDriver {
   // Creates one VmNetwork for each of `host_groups`.
   absl::Status StartHostProcesses(HostProcesses::Config config,
                                   std::span<const std::vector<uint32_t>> host_groups);
-  absl::Status OpenDevices(size_t part_index, int thread_count);
+  absl::Status OpenDevices(int first_generator, int thread_count);
   absl::Status CallOnEachThread(const std::function<absl::Status(TrafficThread&)>& task);
   void StopThreads();
 
@@ -69,8 +66,7 @@ class TrafficDriver {
   std::vector<std::unique_ptr<VmNetwork>> vm_networks_;
   std::optional<HostProcesses> host_processes_;
   std::optional<ServerDevice> server_device_;
-  std::unique_ptr<PacketCapture> capture_;       // Only in a local cluster.
-  std::unique_ptr<BorderRoutes> border_routes_;  // Likewise.
+  std::unique_ptr<PacketCapture> capture_;  // Null if the MTU is too large for XDP.
   TrafficThread::Group threads_;
 };
 

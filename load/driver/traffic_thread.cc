@@ -36,10 +36,7 @@ absl::StatusOr<std::unique_ptr<TrafficThread>> TrafficThread::Create(GeneratorCo
   std::unique_ptr<TrafficThread> thread(
       new TrafficThread(std::move(config), fabric, first_vm_id, group, std::move(loop)));
   thread->context_.capture = devices.capture;
-  thread->border_routes_ = devices.border_routes;
-  if (fabric.local_underlay) {
-    ASSIGN_OR_RETURN(thread->context_.injector, FrameInjector::Open(*fabric.local_underlay));
-  }
+  ASSIGN_OR_RETURN(thread->context_.injector, FrameInjector::Open(fabric.underlay));
   RETURN_IF_ERROR(devices.vm_network != nullptr ? thread->ConnectVmNetwork(*devices.vm_network)
                                                 : thread->AddSimulatedHosts());
   RETURN_IF_ERROR(thread->ConnectServerQueue(devices.server_queue));
@@ -97,7 +94,7 @@ RunRecord TrafficThread::FinishRecord() {
   }
   if (vm_network_ != nullptr) vm_network_->AddDropCounters(socket_drops);
   server_queue_->AddDropCounters(socket_drops);
-  if (context_.injector != nullptr) context_.injector->AddDropCounters(socket_drops);
+  context_.injector->AddDropCounters(socket_drops);
   record.AddGatewayCounters("host", host_drops);
   for (const auto& [reason, count] : socket_drops) {
     if (count == 0) continue;
@@ -163,7 +160,7 @@ void TrafficThread::ReceiveCapturedPacket(Time arrival_time, Bytes packet) {
 
 void TrafficThread::TransmitServerPacket(Bytes packet) {
   const RouterPort* router =
-      border_routes_ != nullptr ? border_routes_->SelectRouter(GetPublicPort(packet)) : nullptr;
+      context_.fabric.underlay.border_routes->SelectRouter(GetPublicPort(packet));
   if (router == nullptr) return server_queue_->WritePacket(packet);
   context_.injector->AddPacket(*router, packet);
 }
@@ -216,7 +213,7 @@ Time TrafficThread::Poll(Time now, InputState /*input_state*/) {
   ExchangeServerTraffic();
   const Micros next_time = generator_.RunTimers(context_.ToRunTime(os::ReadClock()));
   server_queue_->FlushPackets();
-  if (context_.injector != nullptr) context_.injector->FlushFrames();
+  context_.injector->FlushFrames();
   return context_.run_start + std::min(next_time, context_.ToRunTime(deadline));
 }
 

@@ -23,9 +23,8 @@ class TrafficThread final : private NodeCore, private PacketOutput {
 
   struct Devices {
     io::TunDevice& server_queue;
-    const VmNetwork* vm_network = nullptr;        // If set, the host agents run in other processes.
-    const PacketCapture* capture = nullptr;       // Optional.
-    const BorderRoutes* border_routes = nullptr;  // Only in a local cluster.
+    const VmNetwork* vm_network = nullptr;   // If set, the host agents run in other processes.
+    const PacketCapture* capture = nullptr;  // Optional.
   };
 
   // Opens the sockets in the current network namespace. `group` holds all threads of this part,
@@ -89,7 +88,6 @@ class TrafficThread final : private NodeCore, private PacketOutput {
   const VmNetwork* vm_network_ = nullptr;              // If set, all of `hosts_` are null.
   absl::flat_hash_map<uint16_t, SimulatedHost*> hosts_by_port_;
   io::TunDevice* server_queue_ = nullptr;
-  const BorderRoutes* border_routes_ = nullptr;
   std::vector<ResourceSample> resources_;
   StallMonitor stall_monitor_;
   // The kernel's work for a packet falls on its sender's CPU, and one host can have more traffic

@@ -11,20 +11,19 @@
 namespace shardnat::load {
 namespace {
 
-// A fault can reach only the processes that a part of the run has started.
-absl::Status CheckNodesAreControlled(const WorkloadEvent& event, const EventRecord& record,
-                                     const Deployment& deployment) {
+absl::Status CheckNodesExist(const WorkloadEvent& event, const EventRecord& record,
+                             const Deployment& deployment) {
   if (event.action == Action::kAddShard || event.action == Action::kDrain ||
       event.action == Action::kCloseFlows || record.target.role == Role::kHost ||
       record.destination.role == Role::kHost) {
     return absl::OkStatus();
   }
-  const std::vector<Node> controlled_nodes = deployment.ListNodes();
+  const std::vector<Node> existing_nodes = deployment.ListNodes();
   for (const NodeSet& nodes : {record.target, record.destination}) {
     for (const int index : nodes.indexes) {
       const Node node{nodes.role, index};
-      if (std::count(controlled_nodes.begin(), controlled_nodes.end(), node) == 0) {
-        return MakeFailedPrecondition("no part of the layout runs {}", node.GetName());
+      if (std::ranges::count(existing_nodes, node) == 0) {
+        return MakeFailedPrecondition("the cluster has no {}", node.GetName());
       }
     }
   }
@@ -46,7 +45,7 @@ absl::Status ResolveEvent(const RunContext& context, const WorkloadEvent& event,
     record.target.AddNodes(shards);
   }
   resolver.RegisterEvent(event, record.target);
-  return CheckNodesAreControlled(event, record, context.deployment);
+  return CheckNodesExist(event, record, context.deployment);
 }
 
 // The failure of an operator's action is the gateway's, whereas a fault that was not injected is

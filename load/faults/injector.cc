@@ -117,7 +117,7 @@ absl::Status Injector::ExecuteAction() {
 
 // The operator's command accepts a shard that is already a member, and then changes nothing.
 absl::Status Injector::AddShards() {
-  if (context_.deployment.IsCoordinator()) {
+  if (context_.parts.IsCoordinator()) {
     const operations::ClusterStatus status = context_.deployment.GetOperator().GetStatus();
     for (const int index : record_.target.indexes) {
       const operations::ShardStatus* shard = status.FindShard(static_cast<ShardId>(index));
@@ -219,7 +219,7 @@ absl::Status Injector::DelayMap() {
 
 absl::Status Injector::ChangeSessionCap() {
   const auto set_cap = [this](std::optional<int64_t> session_cap) {
-    if (!context_.deployment.IsCoordinator()) return absl::OkStatus();
+    if (!context_.parts.IsCoordinator()) return absl::OkStatus();
     return SetSessionCap(context_.deployment.GetOperator(), context_.workload, event_.tenant_group,
                          session_cap);
   };
@@ -231,7 +231,7 @@ absl::Status Injector::ChangeSessionCap() {
 // Retries as an operator would, because a new shard must register and etcd may be unavailable.
 absl::Status Injector::StartShardAction(ShardAction action) {
   constexpr Micros kCommandTimeout = 60s;
-  if (!context_.deployment.IsCoordinator()) return absl::OkStatus();
+  if (!context_.parts.IsCoordinator()) return absl::OkStatus();
   for (const int shard : record_.target.indexes) {
     absl::Status status;
     do {

@@ -6,6 +6,7 @@
 #include "load/deployment/deployment.h"
 #include "load/driver/run_clock.h"
 #include "load/driver/traffic_driver.h"
+#include "load/record/part_group.h"
 
 namespace shardnat::load {
 
@@ -18,6 +19,8 @@ struct RunContext {
   uint64_t seed = 0;
   const RunClock& clock;
   Deployment& deployment;
+  PartGroup&
+      parts;  // During the run, only the thread that resolves selectors makes collective calls.
   TrafficDriver& traffic;
   ProgressSink report_progress;
 };

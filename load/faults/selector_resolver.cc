@@ -20,7 +20,7 @@ NodeSet SampleHosts(int host_count, double fraction, RandomStream random) {
 }
 
 // Returns the shard with the highest count, and the lowest index among equals.
-absl::StatusOr<int> SelectMaximum(const std::map<int, int64_t>& counts, std::string_view error) {
+absl::StatusOr<int> SelectMaximum(const std::map<int, double>& counts, std::string_view error) {
   if (counts.empty()) return MakeFailedPrecondition("{}", error);
   const auto has_lower_count = [](const auto& left, const auto& right) {
     return left.second < right.second;
@@ -96,15 +96,15 @@ absl::StatusOr<std::vector<int>> SelectorResolver::FollowRelation(Selector::Rela
   std::vector<int> shards;
   if (relation == Selector::Relation::kMachineOf) {
     std::copy_if(shards_.begin(), shards_.end(), std::back_inserter(shards), [&](int other) {
-      return context_.deployment.ShareMachine({Role::kShard, shard}, {Role::kShard, other});
+      return context_.deployment.ShareFailureDomain({Role::kShard, shard}, {Role::kShard, other});
     });
   } else if (relation == Selector::Relation::kBuddyOf) {
     ASSIGN_OR_RETURN(shards.emplace_back(), FindBuddy(shard));
   } else {
     const std::vector<Ipv4Prefix> prefixes =
         GetNativePrefixes(context_.deployment.GetOperator().GetStatus(), {Role::kShard, {shard}});
-    if (prefixes.empty()) return MakeFailedPrecondition("shard-{} has no prefix", shard);
     ASSIGN_OR_RETURN(shards.emplace_back(), FindBusiestShard(prefixes));
+    if (prefixes.empty()) return MakeFailedPrecondition("shard-{} has no prefix", shard);
   }
   return shards;
 }
@@ -112,8 +112,8 @@ absl::StatusOr<std::vector<int>> SelectorResolver::FollowRelation(Selector::Rela
 absl::StatusOr<int> SelectorResolver::FindBuddy(int shard) const {
   const auto id = static_cast<ShardId>(shard);
   const operations::ClusterStatus status = context_.deployment.GetOperator().GetStatus();
-  std::map<int, int64_t> buddies;
-  std::map<int, int64_t> successors;  // Former buddies, for a shard that owns nothing any more.
+  std::map<int, double> buddies;
+  std::map<int, double> successors;  // Former buddies, for a shard that owns nothing any more.
   for (const operations::SliceStatus& slice : status.slices) {
     if (slice.owner == id && slice.buddy) buddies[ToNumber(*slice.buddy)] += slice.session_count;
     if (slice.owner != id && slice.native_shard == id)
@@ -125,17 +125,22 @@ absl::StatusOr<int> SelectorResolver::FindBuddy(int shard) const {
 absl::StatusOr<int> SelectorResolver::FindBusiestShard(
     const std::vector<Ipv4Prefix>& prefixes) const {
   size_t router_index = 0;
-  ASSIGN_OR_RETURN(const std::vector<RouteRecord> routes, ReadRoutes(context_, router_index));
-  ASSIGN_OR_RETURN(const TrafficProgress progress, context_.traffic.GetProgress());
-  std::map<int, int64_t> flow_counts;
-  for (const RouteRecord& route : routes) {
+  const absl::StatusOr<std::vector<RouteRecord>> routes = ReadRoutes(context_, router_index);
+  const absl::StatusOr<TrafficProgress> progress = context_.traffic.GetProgress();
+  std::map<int, double> flow_counts;
+  for (const RouteRecord& route :
+       progress.ok() && routes.ok() ? *routes : std::vector<RouteRecord>()) {
     if (!prefixes.empty() && std::count(prefixes.begin(), prefixes.end(), route.prefix) == 0)
       continue;
-    int64_t& flow_count = flow_counts[route.shard];
-    for (const auto& [address, count] : progress.open_flow_counts) {
+    double& flow_count = flow_counts[route.shard];
+    for (const auto& [address, count] : progress->open_flow_counts) {
       if (route.prefix.Contains(address)) flow_count += count;
     }
   }
+  // A part that has failed must still make the collective call.
+  flow_counts = context_.parts.SumCounts(flow_counts);
+  RETURN_IF_ERROR(routes.status());
+  RETURN_IF_ERROR(progress.status());
   return SelectMaximum(flow_counts, "the fabric has no route for the selected prefixes");
 }
 

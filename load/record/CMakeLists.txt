@@ -1,2 +1,1 @@
-shardnat_add_library(load_record DEPENDS shardnat::load_workload nlohmann_json::nlohmann_json
-                     TEST_DEPENDS shardnat::os_testing)
+shardnat_add_library(load_record DEPENDS shardnat::load_workload nlohmann_json::nlohmann_json)

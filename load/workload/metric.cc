@@ -56,6 +56,7 @@ std::string_view GetName(Metric metric) {
       "packets_per_total_cpu_s",
       "shard_memory_bytes_per_session",
       "steal_cpu_count",
+      "clock_error_ms",
       "new_flows_per_s",
       "session_count",
       "prefill_flow_count",

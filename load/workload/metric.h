@@ -56,6 +56,7 @@ enum class Metric : uint8_t {
   kPacketsPerTotalCpuS,
   kShardMemoryBytesPerSession,
   kStealCpuCount,
+  kClockErrorMs,
   // The fields of the table [expected].
   kNewFlowsPerS,
   kSessionCount,

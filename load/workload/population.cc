@@ -135,12 +135,17 @@ std::vector<int64_t> ApportionCount(int64_t total, std::span<const double> share
   return counts;
 }
 
+Ipv4Prefix GetServerPrefix(size_t part_index, size_t part_count) {
+  Ipv4Prefix prefix = kServerPrefix;
+  prefix.length += std::bit_width(part_count - 1);
+  prefix.base.value += part_index * prefix.GetAddressCount();
+  return prefix;
+}
+
 absl::StatusOr<Internet> CreateInternet(const Workload& workload, uint64_t seed, size_t part_index,
                                         size_t part_count) {
   Internet internet;
-  internet.prefix.length = kServerPrefix.length + std::bit_width(part_count - 1);
-  internet.prefix.base.value =
-      kServerPrefix.base.value + part_index * internet.prefix.GetAddressCount();
+  internet.prefix = GetServerPrefix(part_index, part_count);
   uint32_t next_address = internet.prefix.base.value + 1;
   internet.scanner_address = {next_address++};
   internet.sink_address = {next_address++};

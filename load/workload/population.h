@@ -73,5 +73,7 @@ struct Internet {
 // equal share of every destination set, so that both ends of a flow share a clock.
 absl::StatusOr<Internet> CreateInternet(const Workload& workload, uint64_t seed, size_t part_index,
                                         size_t part_count);
+// The parts have consecutive prefixes of one length.
+Ipv4Prefix GetServerPrefix(size_t part_index, size_t part_count);
 
 }  // namespace shardnat::load

@@ -18,9 +18,13 @@ namespace {
 constexpr std::string_view kOutsideAddress = "192.0.2.1";
 constexpr std::string_view kOutsideMacAddress = "02:00:00:01:00:01";
 constexpr std::string_view kInternetMacAddress = "02:00:00:01:00:02";
-constexpr std::string_view kBfdTimers = R"(interface "*" { interval 10 ms; multiplier 3; };)";
 constexpr int kBorderAs = 65'000;
 constexpr int kSpeakerAs = 65'001;
+
+std::string FormatBfdTimers(const Manifest& manifest) {
+  return fmt::format(R"(interface "*" {{ interval {} ms; multiplier 3; }};)",
+                     manifest.options.bfd_interval / 1ms);
+}
 
 std::string FormatCommonProtocols(const Machine& machine) {
   return fmt::format(R"(router id {};
@@ -43,7 +47,8 @@ std::string FormatAnnouncedPrefixes() {
   return fmt::format("[ {}+, {}+ ]", ToString(kPublicPrefix), ToString(kTunnelPrefix));
 }
 
-std::string FormatSpeakerProtocols(const Machine& speaker, const Machine& border) {
+std::string FormatSpeakerProtocols(const Manifest& manifest, const Machine& speaker,
+                                   const Machine& border) {
   const bool is_shard = speaker.kind == MachineKind::kShard;
   return fmt::format(
       R"(protocol bfd {{ {3} neighbor {1}; }}
@@ -61,7 +66,7 @@ protocol bgp upstream from session {{
   }};
 }}
 )",
-      FormatAnnouncedPrefixes(), ToString(border.address), kBorderAs, kBfdTimers,
+      FormatAnnouncedPrefixes(), ToString(border.address), kBorderAs, FormatBfdTimers(manifest),
       is_shard ? config::ShardConfig().bgp_kernel_table : io::RouteExporter::kMainTable,
       is_shard ? "lo" : "shardnat0");
 }
@@ -81,7 +86,7 @@ protocol kernel {{
 }}
 ipv4 table live_routers;
 )",
-                                 kBfdTimers, kOutsideAddress);
+                                 FormatBfdTimers(manifest), kOutsideAddress);
   for (const Machine& speaker : manifest.GetMachines(manifest.GetBgpSpeakerKind())) {
     text += fmt::format(
         R"(protocol static {{ ipv4 {{ table live_routers; }}; route {1}/32 via {1} bfd; }}
@@ -106,7 +111,7 @@ absl::Status WriteBirdConfig(const Manifest& manifest, const Machine& machine) {
   const Machine border = manifest.GetMachines(MachineKind::kBorder).at(0);
   const std::string protocols = machine.kind == MachineKind::kBorder
                                     ? FormatBorderProtocols(manifest)
-                                    : FormatSpeakerProtocols(machine, border);
+                                    : FormatSpeakerProtocols(manifest, machine, border);
   return os::WriteFileAtomically(manifest.GetNodeDirectory(machine) / "bird.conf",
                                  FormatCommonProtocols(machine) + protocols);
 }
@@ -140,12 +145,6 @@ absl::Status ConnectBorderRouter(const Manifest& manifest, const Machine& border
                                     {"ipv4/conf/all/send_redirects", "0"},
                                     {"ipv4/conf/eth0/send_redirects", "0"}}) {
     RETURN_IF_ERROR(SetNetworkParameter(border.network_namespace, name, value));
-  }
-  for (const Machine& router : manifest.GetMachines(MachineKind::kRouter)) {
-    RETURN_IF_ERROR(SetNetworkParameter(router.network_namespace, "ipv4/ip_forward", "1"));
-    // An ICMP error for a reply that arrives after its route has gone would end the connection.
-    RETURN_IF_ERROR(RunIpCommands(router.network_namespace, fmt::format("route add blackhole {}\n",
-                                                                        ToString(kPublicPrefix))));
   }
   RETURN_IF_ERROR(RunIpCommands(
       border.network_namespace,

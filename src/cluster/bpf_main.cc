@@ -17,11 +17,11 @@ namespace {
 // UDP payload. A shorter frame, such as a last fragment, is padded with zeros.
 using FrameHeaders = std::array<uint8_t, bpf::kDatagramOffset + 2>;
 
-uint64_t ApplyRules(const SwitchPort& source, uint32_t destination_number, const uint8_t* frame) {
+uint64_t ApplyRules(const SwitchPort& source, uint32_t destination_number, uint64_t interface_index,
+                    const uint8_t* frame) {
   const uint16_t source_port = Load16(frame + bpf::kUdpOffset + packet::kSourcePortOffset);
   const uint16_t destination_port =
       Load16(frame + bpf::kUdpOffset + packet::kDestinationPortOffset);
-  uint64_t interface_index = GetPortInterfaceIndex(destination_number);
 #pragma GCC unroll 1
   for (uint64_t index = 0; index < SwitchPort::kMaxRuleCount; ++index) {
     if (index >= tunnel::LoadShared(source.rule_count)) break;
@@ -47,7 +47,10 @@ uint64_t SelectInterface(uint32_t ingress_index, const FrameHeaders& headers) {
       destination->is_isolated != 0) {
     return 0;
   }
-  return ApplyRules(*source, destination_number, headers.data());
+  const uint64_t interface_index = destination->is_behind_trunk != 0
+                                       ? kTrunkInterfaceIndex
+                                       : GetPortInterfaceIndex(destination_number);
+  return ApplyRules(*source, destination_number, interface_index, headers.data());
 }
 
 // The kernel takes the transmit queue from a recorded receive queue, which it numbers from 1.

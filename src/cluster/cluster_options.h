@@ -30,6 +30,7 @@ struct ClusterOptions {
   int failure_domain_count = 0;  // Shard N is in domain N modulo this; 0 gives each its own.
   int underlay_mtu = 1500;
   Duration map_delay = 0s;
+  Duration bfd_interval = 10ms;
   // "KEY=VALUE" for every node that knows KEY. The prefix "shard:" or "shard-1:" limits a setting
   // to one kind of node or to one node.
   std::vector<std::string> settings;

@@ -112,22 +112,34 @@ absl::Status WaitForNodeExit(const Machine& machine) {
                    FormatDuration(kExitTimeout));
 }
 
+// Leaves nothing behind if `build` fails.
+absl::Status BuildCluster(const Manifest& manifest, const std::function<absl::Status()>& build) {
+  RETURN_IF_ERROR(CheckPrerequisites());
+  RETURN_IF_ERROR(os::CreateDirectories(manifest.state_directory));
+  ASSIGN_OR_RETURN(const os::FileDescriptor lock, LockDirectory(manifest.state_directory));
+  RETURN_IF_ERROR(ClearStateDirectory(manifest));
+  const os::DeferredInterrupts interrupts;
+  absl::Status status = build();
+  if (!status.ok()) RemoveCluster(manifest).IgnoreError();  // The first error names the cause.
+  return status;
+}
+
 }  // namespace
 
 absl::StatusOr<LocalCluster> LocalCluster::Create(const path& state_directory,
                                                   const ClusterOptions& options) {
   RETURN_IF_ERROR(ValidateClusterOptions(options));
-  RETURN_IF_ERROR(CheckPrerequisites());
-  RETURN_IF_ERROR(os::CreateDirectories(state_directory));
-  ASSIGN_OR_RETURN(const os::FileDescriptor lock, LockDirectory(state_directory));
   Manifest manifest = CreateManifest(state_directory, options);
-  RETURN_IF_ERROR(ClearStateDirectory(manifest));
+  RETURN_IF_ERROR(BuildCluster(manifest, [&] {
+    const os::DeferredInterrupts interrupts;
+    return StartCluster(manifest, [&] { return interrupts.IsPending(); });
+  }));
+  return LocalCluster(manifest.state_directory);
+}
 
-  const os::DeferredInterrupts interrupts;
-  absl::Status status = StartCluster(manifest, [&] { return interrupts.IsPending(); });
-  if (status.ok()) return LocalCluster(manifest.state_directory);
-  RemoveCluster(manifest).IgnoreError();  // The first error names the cause.
-  return status;
+absl::StatusOr<LocalCluster> LocalCluster::CreatePart(const Manifest& manifest) {
+  RETURN_IF_ERROR(BuildCluster(manifest, [&] { return PrepareCluster(manifest); }));
+  return LocalCluster(manifest.state_directory);
 }
 
 absl::StatusOr<LocalCluster> LocalCluster::Open(const path& state_directory) {

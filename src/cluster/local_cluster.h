@@ -23,6 +23,9 @@ class LocalCluster {
   // run the calling executable, which must be `shardnat`.
   static absl::StatusOr<LocalCluster> Create(const std::filesystem::path& state_directory,
                                              const ClusterOptions& options);
+  // Creates the machines of `manifest` that are not remote, and starts no node. The caller connects
+  // the switch's trunk to those of the other parts.
+  static absl::StatusOr<LocalCluster> CreatePart(const Manifest& manifest);
   static absl::StatusOr<LocalCluster> Open(const std::filesystem::path& state_directory);
 
   // Kills every process in the cluster's namespaces but the caller, and removes the namespaces and

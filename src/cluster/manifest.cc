@@ -2,11 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "admin/json.h"
 #include "base/random.h"
 #include "base/status.h"
+#include "cluster/switch_table.h"
 #include "os/file.h"
 
 template <>
@@ -23,7 +25,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterOptions, uses_bgp_fabric,
                                                 host_count, router_count, tenant_count,
                                                 etcd_member_count, addresses_per_shard,
                                                 shard_worker_count, failure_domain_count,
-                                                underlay_mtu, map_delay, settings)
+                                                underlay_mtu, map_delay, bfd_interval, settings)
 
 namespace {
 
@@ -40,6 +42,7 @@ void ReadManifestFields(const nlohmann::json& json, Manifest& manifest) {
     machine.process = {entry.at("pid"), entry.at("start_ticks")};
     machine.routing_daemon = {entry.value("bird_pid", 0),
                               entry.value("bird_start_ticks", uint64_t{0})};
+    machine.is_remote = entry.value("is_remote", false);
   }
 }
 
@@ -64,9 +67,13 @@ std::string_view GetName(MachineKind kind) {
   return kNames.at(ToNumber(kind));
 }
 
-std::string Machine::GetMacAddress() const {
+std::array<uint8_t, 6> Machine::GetMacAddressBytes() const {
   const uint32_t number = GetUnderlayNumber();
-  return fmt::format("02:00:00:00:{:02x}:{:02x}", number >> 8, number & 0xff);
+  return {0x02, 0, 0, 0, static_cast<uint8_t>(number >> 8), static_cast<uint8_t>(number)};
+}
+
+std::string Machine::GetMacAddress() const {
+  return fmt::format("{:02x}", fmt::join(GetMacAddressBytes(), ":"));
 }
 
 Machine& Manifest::AddMachine(MachineKind kind, std::string_view name) {
@@ -106,6 +113,22 @@ std::vector<Vm> Manifest::GetVms() const {
   return vms;
 }
 
+bool Manifest::IsPart() const { return std::ranges::any_of(machines, &Machine::is_remote); }
+
+uint32_t Manifest::GetSwitchInterfaceIndex(const Machine& machine) const {
+  const bool is_behind_trunk =
+      machine.is_remote || (machine.kind == MachineKind::kBorder && IsPart());
+  return is_behind_trunk ? kTrunkInterfaceIndex
+                         : GetPortInterfaceIndex(machine.GetUnderlayNumber());
+}
+
+std::filesystem::path Manifest::GetCommandNamespace() const {
+  for (const Machine& guest : GetMachines(MachineKind::kGuest)) {
+    if (IsPart() && !guest.is_remote) return guest.network_namespace;
+  }
+  return GetOperatorNamespace();
+}
+
 std::filesystem::path Manifest::GetNamespacePath(std::string_view name) const {
   return fmt::format("/run/netns/{}{}", namespace_prefix, name);
 }
@@ -113,7 +136,9 @@ std::filesystem::path Manifest::GetNamespacePath(std::string_view name) const {
 std::vector<std::filesystem::path> Manifest::GetNamespaces() const {
   std::vector<std::filesystem::path> paths;
   for (const Vm& vm : GetVms()) paths.push_back(vm.network_namespace);
-  for (const Machine& machine : machines) paths.push_back(machine.network_namespace);
+  for (const Machine& machine : machines) {
+    if (!machine.is_remote) paths.push_back(machine.network_namespace);
+  }
   paths.push_back(GetNamespacePath(kInternetName));
   return paths;
 }
@@ -183,6 +208,7 @@ absl::Status SaveManifest(const Manifest& manifest) {
   for (const Machine& machine : manifest.machines) {
     json["machines"].push_back({{"name", machine.name},
                                 {"kind", machine.kind},
+                                {"is_remote", machine.is_remote},
                                 {"pid", machine.process.pid},
                                 {"start_ticks", machine.process.start_ticks},
                                 {"bird_pid", machine.routing_daemon.pid},

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <filesystem>
 #include <string>
@@ -42,8 +43,10 @@ struct Machine {
   std::filesystem::path network_namespace;  // Its underlay device is eth0.
   os::ProcessIdentity process;              // The latest run of its node.
   os::ProcessIdentity routing_daemon;       // The latest run of BIRD beside the node.
+  bool is_remote = false;  // Another part of the cluster has its namespace, or none has.
 
   uint32_t GetUnderlayNumber() const { return address.value - kUnderlayPrefix.base.value; }
+  std::array<uint8_t, 6> GetMacAddressBytes() const;
   std::string GetMacAddress() const;
   Endpoint GetFabricEndpoint() const { return {address, kFabricPort}; }
   std::string GetUrl(uint16_t port) const { return "http://" + ToString(Endpoint{address, port}); }
@@ -78,6 +81,10 @@ struct Manifest {
   absl::StatusOr<Machine> FindMachine(std::string_view name) const;
   std::vector<Machine> GetMachines(MachineKind kind) const;
   std::vector<Vm> GetVms() const;
+  // Whether the cluster spans several switches, and this manifest belongs to one of them.
+  bool IsPart() const;
+  // Where the switch sends the frames for `machine`. A part's trunk also takes the border router's.
+  uint32_t GetSwitchInterfaceIndex(const Machine& machine) const;
   // The machines that announce routes to the border router.
   MachineKind GetBgpSpeakerKind() const {
     return options.uses_bgp_fabric ? MachineKind::kShard : MachineKind::kRouter;
@@ -88,6 +95,9 @@ struct Manifest {
   std::filesystem::path GetOperatorNamespace() const {
     return GetNamespacePath(GetName(MachineKind::kOperator));
   }
+  // Where commands reach etcd and the nodes. The operators of all parts have the same address, so a
+  // part uses its guest.
+  std::filesystem::path GetCommandNamespace() const;
   // Like GetNamespacePath(), but fails unless `name` is a machine, a VM or kInternetName.
   absl::StatusOr<std::filesystem::path> FindNamespace(std::string_view name) const;
 

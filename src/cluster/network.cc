@@ -45,8 +45,9 @@ absl::Status ConnectMachines(const Manifest& manifest, size_t first_new_index) {
   return os::RunInParallel(machines.size(), [&](size_t index) {
     const bool is_new = index >= first_new_index;
     std::string commands;
+    if (is_new) RETURN_IF_ERROR(underlay.ConnectMachine(machines[index]));
+    if (machines[index].is_remote) return absl::OkStatus();
     if (is_new) {
-      RETURN_IF_ERROR(underlay.ConnectMachine(machines[index]));
       commands = fmt::format("address add {}/{} dev eth0\n", ToString(machines[index].address),
                              kUnderlayPrefix.length);
       if (machines[index].kind == MachineKind::kShard) {
@@ -76,6 +77,13 @@ absl::Status AddServerAddresses(const Manifest& manifest) {
   return RunIpCommands(manifest.GetNamespacePath(kInternetName), commands);
 }
 
+absl::Status PrepareRouter(const Machine& router) {
+  RETURN_IF_ERROR(SetNetworkParameter(router.network_namespace, "ipv4/ip_forward", "1"));
+  // An ICMP error for a reply that arrives after its route has gone would end the connection.
+  return RunIpCommands(router.network_namespace,
+                       fmt::format("route add blackhole {}\n", ToString(kPublicPrefix)));
+}
+
 absl::Status MountTmpfs(const path& directory) {
   RETURN_IF_ERROR(os::CreateDirectories(directory));
   return os::CheckSystemCall(mount("tmpfs", directory.c_str(), "tmpfs", 0, "mode=0700"),
@@ -93,8 +101,11 @@ absl::Status CreateNetwork(const Manifest& manifest) {
   RETURN_IF_ERROR(CreateNamespaces(manifest.GetNamespaces()));
   if (manifest.options.host_count > 0) RETURN_IF_ERROR(AddServerAddresses(manifest));
   RETURN_IF_ERROR(ConnectMachines(manifest, 0));
+  for (const Machine& router : manifest.GetMachines(MachineKind::kRouter)) {
+    if (!router.is_remote) RETURN_IF_ERROR(PrepareRouter(router));
+  }
   for (const Machine& border : manifest.GetMachines(MachineKind::kBorder)) {
-    RETURN_IF_ERROR(ConnectBorderRouter(manifest, border));
+    if (!border.is_remote) RETURN_IF_ERROR(ConnectBorderRouter(manifest, border));
   }
   return absl::OkStatus();
 }

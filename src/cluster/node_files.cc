@@ -122,11 +122,12 @@ absl::Status WriteOperatorConfig(const Manifest& manifest) {
   toml::array nodes;
   for (const Machine& machine : manifest.machines) {
     if (!machine.RunsShardnat()) continue;
-    nodes.push_back(toml::table{{"id", machine.name},
-                                {"admin", manifest.GetAdminSocketPath(machine).native()}});
+    const std::string address = machine.is_remote ? ToString(Endpoint{machine.address, kAdminPort})
+                                                  : manifest.GetAdminSocketPath(machine).native();
+    nodes.push_back(toml::table{{"id", machine.name}, {"admin", address}});
   }
   toml::table table = MakeOperatorTable(manifest, nodes);
-  table.insert("network_namespace", manifest.GetOperatorNamespace().native());
+  table.insert("network_namespace", manifest.GetCommandNamespace().native());
   return WriteToml(operations::GetOperatorConfigPath(manifest.state_directory), table);
 }
 

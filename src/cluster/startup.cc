@@ -86,10 +86,14 @@ absl::Status AttachVms(const Manifest& manifest, operations::OperatorClient& cli
 
 }  // namespace
 
-absl::Status StartCluster(Manifest& manifest, const std::function<bool()>& is_cancelled) {
+absl::Status PrepareCluster(const Manifest& manifest) {
   RETURN_IF_ERROR(WriteClusterFiles(manifest));
   RETURN_IF_ERROR(CheckSettings(manifest));
-  RETURN_IF_ERROR(CreateNetwork(manifest));
+  return CreateNetwork(manifest);
+}
+
+absl::Status StartCluster(Manifest& manifest, const std::function<bool()>& is_cancelled) {
+  RETURN_IF_ERROR(PrepareCluster(manifest));
   std::vector<ShardId> shards;
   for (Machine& machine : manifest.machines) {
     if (machine.RunsNode()) RETURN_IF_ERROR(StartNodeProcess(manifest, machine));

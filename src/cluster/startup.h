@@ -7,7 +7,10 @@
 
 namespace shardnat::cluster {
 
-// Creates the files, the network and the processes of `manifest`, adds the shards, attaches the VMs
+// Creates the files and the network of `manifest`. Does not clean up after a failure.
+absl::Status PrepareCluster(const Manifest& manifest);
+
+// Also creates the processes, adds the shards, attaches the VMs
 // and waits until they can connect. Gives up once `is_cancelled` returns true. Does not clean up
 // after a failure.
 absl::Status StartCluster(Manifest& manifest, const std::function<bool()>& is_cancelled);

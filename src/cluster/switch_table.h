@@ -13,6 +13,9 @@ namespace shardnat::cluster {
 inline constexpr uint32_t kSwitchPortCount = 1024;
 constexpr uint32_t GetPortInterfaceIndex(uint32_t port_number) { return 1000 + port_number; }
 
+// Takes the frames for the ports that are not on this switch. No machine has the number 0.
+inline constexpr uint32_t kTrunkInterfaceIndex = GetPortInterfaceIndex(0);
+
 enum class CutId : uint32_t {};
 inline constexpr CutId kNoCut{0};
 inline constexpr CutId kAllCuts{UINT32_MAX};
@@ -39,7 +42,8 @@ struct LinkRule {
 struct SwitchPort {
   static constexpr uint32_t kMaxRuleCount = 512;
 
-  uint32_t is_isolated = 0;
+  uint16_t is_isolated = 0;
+  uint16_t is_behind_trunk = 0;
   uint32_t rule_count = 0;                    // All later rules are unused.
   std::array<LinkRule, kMaxRuleCount> rules;  // For the frames that arrive on this port.
 };

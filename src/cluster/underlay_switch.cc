@@ -98,6 +98,11 @@ absl::Status UnderlaySwitch::ConnectMachine(const Machine& machine) const {
   if (machine.GetUnderlayNumber() >= kSwitchPortCount) {
     return MakeInvalidArgument("a local cluster has at most {} machines", kSwitchPortCount - 1);
   }
+  GetPort(machine).is_behind_trunk =
+      manifest_->GetSwitchInterfaceIndex(machine) == kTrunkInterfaceIndex;
+  if (machine.is_remote) return absl::OkStatus();
+  // The trunk carries only XDP frames.
+  const bool sends_frames = machine.CanRunXdp() || manifest_->IsPart();
   const std::string port = GetSwitchPortName(machine);
   const uint32_t cpu_count = bpf::GetPossibleCpuCount();
   RETURN_IF_ERROR(RunIpCommands(
@@ -106,14 +111,14 @@ absl::Status UnderlaySwitch::ConnectMachine(const Machine& machine) const {
                   "type veth peer name eth0 mtu {2} numrxqueues {3} numtxqueues {4} address {5} "
                   "netns {6}\n",
                   port, GetPortInterfaceIndex(machine.GetUnderlayNumber()),
-                  manifest_->options.underlay_mtu, cpu_count, machine.CanRunXdp() ? cpu_count : 1,
+                  manifest_->options.underlay_mtu, cpu_count, sends_frames ? cpu_count : 1,
                   machine.GetMacAddress(), machine.network_namespace.filename().native())));
   RETURN_IF_ERROR(AttachFilter(manifest_->GetOperatorNamespace(), port, BPF_TC_INGRESS,
                                programs_->GetProgramDescriptor("switch_buffer")));
   RETURN_IF_ERROR(RunIpCommands(machine.network_namespace, "link set eth0 up\n"));
   // A veth device discards its peer's XDP frames unless it got GRO while both ends were up.
   RETURN_IF_ERROR(SetOffload(machine.network_namespace, "eth0", "gro", true));
-  return machine.CanRunXdp() ? PrepareForXdp(machine) : absl::OkStatus();
+  return sends_frames ? PrepareForXdp(machine) : absl::OkStatus();
 }
 
 absl::Status UnderlaySwitch::PrepareForXdp(const Machine& machine) const {

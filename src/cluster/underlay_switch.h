@@ -34,7 +34,7 @@ class UnderlaySwitch {
   // Creates the switch if the operator's namespace has none. `manifest` must outlive the result.
   static absl::StatusOr<UnderlaySwitch> Open(const Manifest& manifest);
 
-  // Creates the eth0 of `machine`, and sets it up.
+  // Creates the eth0 of `machine`, and sets it up. A remote machine only gets its route.
   absl::Status ConnectMachine(const Machine& machine) const;
 
   // An isolated machine sends and receives nothing.

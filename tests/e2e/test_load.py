@@ -1,11 +1,8 @@
 """`shardnat load` on real processes."""
 
 import json
-import re
 import signal
 import subprocess
-import time
-import tomllib
 
 from harness.cluster import BINARY, REPOSITORY, SMALL_TABLE_SETTINGS, run_command
 
@@ -95,49 +92,40 @@ def test_loss_of_both_replicas_on_a_running_cluster_fails_the_run(start_cluster,
     cluster.wait_until_healthy()
 
 
-def test_parts_run_separately_and_merge(start_cluster, tmp_path):
-    # The loopback addresses of a VM's namespace stand for three machines.
-    cluster = start_cluster(shards=2, hosts=1, tenants=1)
-    directory = tmp_path / "layout"
-    run_command(REPOSITORY / "scripts/load-layout", directory, "--binary", BINARY,
-                "--prefix-length=30", "127.0.0.1,etcd=1,router=1,shard=1,threads=1",
-                "127.0.0.2,router=1,shard=1", "127.0.0.3,shard=1,threads=1", "--local-routers")
-    workload = write_workload(
-        tmp_path / "parts.toml",
-        "[[events]]\nat_s = 1\naction = 'partition'\nsource = 'shard:1'\n"
-        "destination = 'all_shards'\nbidirectional = true\nduration_s = 3\n"
-        "[[events]]\nat_s = 10\naction = 'crash'\ntarget = 'machine_of:shard:2'\nsilent = true\n")
-    cluster.run_in("vm-1-0", directory / "network-0")
-    records = [tmp_path / f"part-{index}" for index in range(3)]
-    start_time = int(time.time()) + 20
-    parts = [cluster.spawn_in("vm-1-0", BINARY, "load", workload, "--tier=strict",
-                              "--state-dir", directory, "--layout", directory / "layout.toml",
-                              "--part", index, "--start-time", start_time, "--record", record)
-             for index, record in enumerate(records)]
-    assert [part.wait(90) for part in parts] == [0, 0, 0]
+def rehearse(tmp_path, events, *options):
+    workload = write_workload(tmp_path / "parts.toml", events)
+    return run_command(REPOSITORY / "scripts/load-rehearsal", workload, tmp_path / "rehearsal",
+                       "--binary", BINARY, "--json", *TABLE_OPTIONS, *options, check=False)
 
-    metrics = check_report(run_command(BINARY, "load", workload, "--json", "--merge", *records,
-                                       cwd=tmp_path, check=False))
+
+def test_parts_keep_the_promises_through_a_cut_and_the_loss_of_a_failure_domain(tmp_path):
+    result = rehearse(
+        tmp_path,
+        "[[events]]\nat_s = 0\naction = 'partition'\nsource = 'busiest_shard'\n"
+        "destination = 'all_shards'\nbidirectional = true\nduration_s = 2\n"
+        "[[events]]\nat_s = 9\naction = 'crash'\ntarget = 'machine_of:shard:3'\nsilent = true\n",
+        "--tier=strict", "--override=topology.shard_count=4",
+        "--override=topology.spare_shard_count=0", "--override=phases.measure_s=10",
+        "--shards-per-part=1", "--parts-per-domain=2")
+    metrics = check_report(result)
+    assert json.loads(result.stdout)["runs"][0]["events"][1]["description"] == "crash 2 shard nodes"
     assert metrics["refused_packet_count"] > 0
     assert metrics["route_change_count"] > 0
+    assert metrics["clock_error_ms"] > 0
 
 
-def test_rehearsal_runs_a_process_for_each_host(tmp_path):
-    workload = write_workload(
-        tmp_path / "crash.toml",
-        "[[events]]\nat_s = 1\naction = 'crash'\ntarget = 'shard:0'\nsilent = true\n")
-    directory = tmp_path / "rehearsal"
-    result = run_command(REPOSITORY / "scripts/load-rehearsal", workload, directory,
-                         "--binary", BINARY, "--routers=3", "--threads=2", "--setup-time=15",
-                         "--override=phases.measure_s=3", check=False)
-    assert (directory / "crash.json").exists(), result.stderr
-    metrics = json.loads((directory / "crash.json").read_text())["metrics"]
+def test_parts_with_host_processes_leave_a_lost_router(tmp_path):
+    metrics = check_report(rehearse(
+        tmp_path, "[[events]]\nat_s = 1\naction = 'crash'\ntarget = 'router:0'\nsilent = true\n",
+        "--tier=brief", "--override=phases.measure_s=3", "--host-processes"))
     assert metrics["session_count"] > 100
-    for name in ("broken_flow", "misdelivered_packet", "corrupted_packet", "unscripted_exit"):
-        assert metrics[f"{name}_count"] == 0
-    host_count = tomllib.loads(workload.read_text())["topology"]["host_count"]
-    assert re.search(f"^loaded +host +{host_count} ", result.stdout, re.MULTILINE)
-    assert run_command("pgrep", "-f", directory, check=False).stdout == ""
+    assert metrics["inbound_stall_ms"] > 100, "replies went to the router until BFD noticed"
+
+
+def test_error_of_one_part_ends_all_parts(tmp_path):
+    result = rehearse(tmp_path, "", "--set=colour=1")
+    assert result.returncode == 1
+    assert "unknown key 'colour'" in result.stderr
 
 
 def test_host_processes_cannot_be_targets_of_events(tmp_path):

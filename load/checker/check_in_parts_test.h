@@ -1,0 +1,35 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include "load/checker/checker.h"
+#include "load/record/shared_tables.h"
+#include "load/testing/divided_run.h"
+
+namespace shardnat::load {
+
+// Like CheckRun(), and expects the same metrics from three parts that each hold some of the flows.
+inline Verdict CheckWholeAndInParts(const Workload& workload, const RunRecord& record, Tier tier,
+                                    Micros clock_error = 0s) {
+  constexpr size_t kPartCount = 3;
+  Verdict whole = CheckRun(workload, record, tier, clock_error);
+  // A failed connect is judged by the other flows of its VM, which a real part has too.
+  const bool divides_by_vm = std::ranges::any_of(
+      record.flows, [](const FlowRecord& flow) { return flow.has_connect_failed; });
+  RunPartsInThreads(kPartCount, [&](PartGroup& parts) {
+    RunRecord part = SelectPartRecord(record, parts.GetIndex(), kPartCount, [&](FlowIndex index) {
+      return 1 + (divides_by_vm ? record.flows[index].vm : index);
+    });
+    ShareTables(parts, part);
+    const Verdict verdict = CheckRun(workload, part, tier, clock_error, parts);
+    EXPECT_EQ(verdict.invalid_reasons, whole.invalid_reasons);
+    ASSERT_EQ(verdict.metrics.size(), whole.metrics.size());
+    for (const auto& [metric, value] : whole.metrics)
+      EXPECT_FLOAT_EQ(verdict.metrics.at(metric), value) << GetName(metric);
+    for (size_t second = 0; second < whole.timeline.size(); ++second)
+      EXPECT_EQ(verdict.timeline[second], whole.timeline[second]) << second;
+  });
+  return whole;
+}
+
+}  // namespace shardnat::load
