@@ -40,6 +40,8 @@ void Generator::ReceiveAtVm(Micros now, uint32_t vm, Bytes packet) {
     recorder.RecordDefect(now, PacketDefect::kCorrupted, vm, decoded.fields);
   } else if (decoded.kind == DecodedPacket::Kind::kError) {
     ReceiveError(now, vm, decoded.fields);
+  } else if (decoded.kind == DecodedPacket::Kind::kBareAck && AnswerKeepalive(vm, decoded.fields)) {
+    return;
   } else if (const auto delivery = recorder.RecordVmReception(now, vm, decoded.fields)) {
     if (delivery->message.kind == MessageKind::kProbe) {
       probes_.RecordReception(now, *delivery->flow, delivery->message);
@@ -159,6 +161,26 @@ void Generator::OpenFlow(Micros now, const FlowArrival& arrival) {
   } else {
     tcp_.OpenFlow(now, *flow);
   }
+}
+
+bool Generator::AnswerKeepalive(uint32_t vm, const PacketFields& keepalive) {
+  const Flow* flow = context_.GetFlows().FindFlow(
+      InsideTuple{vm, /*is_udp=*/false, keepalive.source, keepalive.destination.port});
+  if (flow == nullptr) return false;
+  PacketFields answer{.source = keepalive.destination,
+                      .destination = keepalive.source,
+                      .sequence = keepalive.acknowledgment,
+                      .tcp_flags = kTcpRst};
+  if (flow->phase != FlowPhase::kStopped) {
+    answer.sequence = flow->GetStream(Side::kVm).next_sequence;
+    answer.acknowledgment = flow->GetStream(Side::kServer).received_sequence;
+    answer.tcp_flags = kTcpAck;
+  } else if (!flow->record.is_closed) {
+    return true;  // An abandoned flow sends nothing more.
+  }
+  PacketBuffer buffer;
+  output_.SendFromVm(vm, EncodeUntaggedSegment(answer, buffer));
+  return true;
 }
 
 void Generator::ReceiveError(Micros now, uint32_t vm, const PacketFields& fields) {

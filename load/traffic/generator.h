@@ -43,6 +43,8 @@ class Generator {
   };
 
   void OpenFlow(Micros now, const FlowArrival& arrival);
+  // Answers a host's probe of the VM's socket. Returns false if the VM has no such flow.
+  bool AnswerKeepalive(uint32_t vm, const PacketFields& keepalive);
   void ReceiveError(Micros now, uint32_t vm, const PacketFields& fields);
   void DeliverMessage(Micros now, Flow& flow, const Message& message);
   void RunTimer(Micros now, const FlowTimer& timer);

@@ -71,6 +71,30 @@ TEST(GeneratorTest, LostDataIsRetransmittedWithItsSequenceNumber) {
   EXPECT_NEAR(trace.record.application_stall_ms, 220 + 440, 3);
 }
 
+TEST(GeneratorTest, ProbeAcknowledgesAMissingSegmentOnlyOnceItCannotArrive) {
+  Workload workload = CreateSmallWorkload();
+  workload.phases = {0s, 0s, 4s, 2s};
+  workload.flow_classes.clear();
+  std::optional<PacketFields> dropped;
+  Micros drop_time{};
+  Micros ack_time = kNoTime;
+  const auto filter = [&](Micros now, Side sender, uint32_t&, MutableBytes packet) {
+    const PacketFields fields = DecodePacket(packet).fields;
+    if (!dropped && now > 2s && sender == Side::kServer && fields.payload_size > 0) {
+      dropped = fields;
+      drop_time = now;
+      return false;
+    }
+    if (dropped && sender == Side::kVm && fields.tag.flow == dropped->tag.flow &&
+        static_cast<int32_t>(fields.acknowledgment - dropped->sequence) > 0) {
+      ack_time = std::min(ack_time, now);
+    }
+    return true;
+  };
+  RunAgainstModelGateway(workload, {.filter_packet = filter});
+  EXPECT_NEAR(ToSeconds(ack_time - drop_time), 1.1, 0.1);
+}
+
 TEST(GeneratorTest, ConnectFailsAfterFourSyns) {
   const FlowTrace trace = TraceFlow(kFetch, {0, 1, 2, 3});
   EXPECT_THAT(trace.times, testing::ElementsAre(0s, 1s, 3s, 7s));

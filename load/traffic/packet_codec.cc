@@ -167,6 +167,17 @@ MutableBytes EncodePacket(const PacketFields& fields, PacketBuffer& buffer) {
   return packet;
 }
 
+MutableBytes EncodeUntaggedSegment(const PacketFields& fields, PacketBuffer& buffer) {
+  const MutableBytes packet = EncodePacket(fields, buffer).first(GetHeaderSize(/*is_udp=*/false));
+  Store16(&packet[2], packet.size());
+  UpdateIpChecksum(packet);
+  uint8_t* transport = &packet[kIpHeaderSize];
+  transport[12] = kTcpHeaderSize / 4 << 4;
+  Store16(transport + 16, 0);
+  StoreUnaligned(transport + 16, ComputeTransportChecksum(packet));
+  return packet;
+}
+
 void UpdateIpChecksum(MutableBytes packet) {
   Store16(&packet[10], 0);
   StoreUnaligned(&packet[10], FinishChecksum(SumWords(packet.first(kIpHeaderSize))));

@@ -60,6 +60,9 @@ using PacketBuffer = std::array<uint8_t, kMaxPacketBytes>;
 // The payload after the tag is a function of `fields.tag.packet`.
 MutableBytes EncodePacket(const PacketFields& fields, PacketBuffer& buffer);
 
+// For a TCP segment without a SYN or a payload.
+MutableBytes EncodeUntaggedSegment(const PacketFields& fields, PacketBuffer& buffer);
+
 // Recomputes the checksum of the IPv4 header at the start of `packet`.
 void UpdateIpChecksum(MutableBytes packet);
 
@@ -69,7 +72,8 @@ struct DecodedPacket {
     // A RST without a tag, or an ICMP error. `fields` holds the protocol and endpoints of the flow
     // that it reports on, with the recipient as the destination.
     kError,
-    // A segment with only an ACK and no tag, as a gateway makes from a copy of first data.
+    // A segment with only an ACK and no tag, as a gateway makes from a copy of first data, or a
+    // host's keepalive.
     kBareAck,
     kCorrupted,  // Has a wrong length, checksum or payload. `fields` has at most the addresses.
   };

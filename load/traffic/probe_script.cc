@@ -89,12 +89,23 @@ void ProbeScript::RecordReception(Micros time, const Flow& flow, const Message& 
 void ProbeScript::AcknowledgeSegment(Micros now, Flow& flow, const Message& message) {
   Stream& stream = flow.GetStream(message.sender);
   const uint32_t end_sequence = message.sequence + message.payload_size;
-  if (static_cast<int32_t>(end_sequence - stream.received_sequence) > 0) {
+  if (static_cast<int32_t>(end_sequence - stream.received_sequence) > 0 &&
+      !FollowsRecentHole(flow, message.index)) {
     stream.received_sequence = end_sequence;
   }
   if (message.index % kSegmentsPerAck == 0) {
     tcp_.SendUnreliableSegment(now, flow, {MessageKind::kAck, GetOtherSide(message.sender)});
   }
+}
+
+bool ProbeScript::FollowsRecentHole(const Flow& flow, uint32_t index) {
+  constexpr Micros kMaxReorderingDelay = 1s;
+  const Probe* probe = FindProbe(flow);
+  return probe != nullptr &&
+         std::ranges::any_of(probe->skipped_segments, [&](const SkippedSegments& skipped) {
+           return !skipped.IsComplete() && index >= skipped.begin_index &&
+                  index < skipped.end_index + kMaxReorderingDelay / settings_.interval;
+         });
 }
 
 void ProbeScript::RequestClose(const Flow& flow) {
@@ -146,8 +157,9 @@ void ProbeScript::RecordReorderedSegment(Probe& probe, uint32_t index) {
   std::deque<ProbeGap>& gaps = context_.GetRecorder().GetRecord().probe_gaps;
   for (SkippedSegments& skipped : probe.skipped_segments) {
     if (index < skipped.begin_index || index >= skipped.end_index) continue;
-    const bool is_complete = ++skipped.arrived_count == skipped.end_index - skipped.begin_index;
-    if (is_complete && skipped.gap_row < gaps.size()) gaps[skipped.gap_row].has_loss = false;
+    ++skipped.arrived_count;
+    if (skipped.IsComplete() && skipped.gap_row < gaps.size())
+      gaps[skipped.gap_row].has_loss = false;
   }
 }
 

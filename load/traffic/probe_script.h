@@ -33,6 +33,8 @@ class ProbeScript {
     uint32_t end_index = 0;
     uint32_t arrived_count = 0;
     size_t gap_row = 0;  // In RunRecord::probe_gaps.
+
+    bool IsComplete() const { return arrived_count == end_index - begin_index; }
   };
 
   struct Probe {
@@ -50,6 +52,9 @@ class ProbeScript {
   };
 
   Probe* FindProbe(const Flow& flow);
+  // Whether a segment before `index` is missing and may still arrive. A probe repeats no segment,
+  // so its ACK passes a hole in the end. An earlier one would let a host withhold the segment.
+  bool FollowsRecentHole(const Flow& flow, uint32_t index);
   void OpenProbe(Micros now, size_t probe_index);
   void RecordGap(Micros time, Probe& probe, bool has_loss);
   void RecordReorderedSegment(Probe& probe, uint32_t index);

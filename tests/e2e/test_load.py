@@ -118,6 +118,7 @@ def test_parts_with_host_processes_leave_a_lost_router(tmp_path):
     metrics = check_report(rehearse(
         tmp_path, "[[events]]\nat_s = 1\naction = 'crash'\ntarget = 'router:0'\nsilent = true\n",
         "--tier=brief", "--override=phases.measure_s=3", "--host-processes"))
+    assert metrics["leftover_session_count"] == 0
     assert metrics["session_count"] > 100
     assert metrics["inbound_stall_ms"] > 100, "replies went to the router until BFD noticed"
 
