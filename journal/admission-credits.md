@@ -94,6 +94,4 @@ They were measured while the load tool's hosts sent no close notices (see `host-
 | Refusals over 2 s after the excess | 0 | 7 |
 | Failed bounds: broken flows, lost mappings, owner changes | None | None |
 
-The test keeps its limits, and those on admission are an expected failure. The cause has not been traced. One guess: at this rate a message holds about one
-notice, notices need no credit, and a host repeats one after 0.5 s, so a late worker gets each several times.
-Four more runs, side by side, had capacities of 2,200 to 2,778 and no failed bound. One of them met every limit on admission.
+[A worker's iteration](iteration-budget.md) has the cause and the fix.

@@ -18,6 +18,11 @@ constexpr SnapshotLimits kPacedLimits{.chunks_per_flush = 4, .window = 32, .chun
 // because nearly every entry touches a new page of the staging table.
 constexpr size_t kInitialSnapshotWindow = 4;
 constexpr size_t kChunksPerWindowIncrement = 8;
+// For all snapshots of a saturated worker, whose other streams' acks wait behind the chunks.
+constexpr size_t kLateSnapshotWindow = 24;
+// Snapshots themselves delay the acks of a saturated worker, and each new start repeats their work.
+// A silent follower fails earlier, with its link.
+constexpr int kAckTimeoutsPerSnapshotTimeout = 4;
 // About 10 MiB, the size of a large snapshot. A follower that is further behind starts again.
 constexpr size_t kMaxBacklogSegmentCount = 8192;
 
@@ -127,8 +132,10 @@ bool OutgoingStream::CanQueueSnapshotChunk(const SnapshotLimits& limits) const {
   const size_t max_window = sender_.GetQueueingDelay() < limits.max_queueing_delay
                                 ? kWindowSegmentCount
                                 : kWindowSegmentCount / 2;
+  const bool are_acks_late = sender_.last_ack_delay() > context_.settings.ack_timeout / 4;
+  const size_t shared_window = are_acks_late ? kLateSnapshotWindow : limits.window + transit_count;
   const size_t window =
-      std::min({max_window, GetShare(limits.window + transit_count, GetSharingCount()),
+      std::min({max_window, GetShare(shared_window, GetSharingCount()),
                 kInitialSnapshotWindow + chunk_count_ / kChunksPerWindowIncrement});
   return phase_ == Phase::kSnapshot && sender_.queued_chunk_count() < window;
 }
@@ -157,9 +164,13 @@ void OutgoingStream::QueueSnapshotChunks(Time now, LogIndex last_index,
 
 bool OutgoingStream::IsAckOverdue(Time now) const {
   Time wait_start = phase_ == Phase::kOffering ? start_time_ : sender_.GetOldestSendTime();
-  // A snapshot keeps the window full, so there only a lack of progress counts.
-  if (!GetProgress()) wait_start = std::max(wait_start, sender_.last_advance_time());
-  return wait_start <= now - context_.settings.ack_timeout;
+  Duration timeout = context_.settings.ack_timeout;
+  if (!GetProgress()) {
+    // A snapshot keeps the window full, so there only a lack of progress counts.
+    wait_start = std::max(wait_start, sender_.last_advance_time());
+    timeout *= kAckTimeoutsPerSnapshotTimeout;
+  }
+  return wait_start <= now - timeout;
 }
 
 Protection OutgoingStream::GetProtection(Time now) const {

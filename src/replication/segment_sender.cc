@@ -57,6 +57,7 @@ void SegmentSender::RemoveAckedEntry(Time now) {
   if (entry.index && !entry.items.empty()) {
     uncommitted_marks_.push_back({*entry.index, first_sequence_ + 1});
   }
+  last_ack_delay_ = now - entry.first_send_time;
   if (!entry.is_retransmitted && !entry.is_buffered) {
     const Duration sample = now - entry.first_send_time;
     min_round_trip_time_ = std::min(sample, min_round_trip_time_.value_or(sample));

@@ -48,6 +48,8 @@ class SegmentSender {
   // When the oldest unacked segment was first sent, or kNever.
   Time GetOldestSendTime() const { return sent_count_ > 0 ? queue_[0].first_send_time : kNever; }
   Time last_advance_time() const { return last_advance_time_; }
+  // From the first transmission of the last segment that was acked.
+  Duration last_ack_delay() const { return last_ack_delay_; }
   // 0 before the first sample.
   Duration GetMinRoundTripTime() const { return min_round_trip_time_.value_or(0s); }
   Duration GetQueueingDelay() const {
@@ -90,6 +92,7 @@ class SegmentSender {
   uint64_t highest_acked_transmission_ = 0;
   Time follower_time_ = Time::min();
   Time last_advance_time_ = Time::min();
+  Duration last_ack_delay_{};
   Duration round_trip_time_{};
   std::optional<Duration> min_round_trip_time_;
   RetransmissionTimer timer_;
