@@ -12,10 +12,10 @@ void LostFlowChecker::ObserveStore(const store::ClusterState& state) {
   });
 }
 
-void LostFlowChecker::RecordLoss(const store::SliceRecord& slice, const std::deque<Flow>& flows) {
+void LostFlowChecker::RecordLoss(const store::SliceRecord& slice, Ipv4Prefix prefix,
+                                 const std::deque<Flow>& flows) {
   for (const Flow& flow : flows) {
-    if (!flow.IsLive(world_.now()) || !slice.prefix.Contains(flow.public_endpoint->address))
-      continue;
+    if (!flow.IsLive(world_.now()) || !prefix.Contains(flow.public_endpoint->address)) continue;
     lost_flows_.emplace(*flow.public_endpoint,
                         LostFlow{&flow, flow.GetEndTime(), slice.id, slice.epoch});
     ++world_.counters()["lost_flows"];

@@ -18,8 +18,9 @@ class LostFlowChecker {
   explicit LostFlowChecker(World& world) : world_(world) {}
 
   void ObserveStore(const store::ClusterState& state);
-  // Both replicas in `slice` are gone. Must precede the end of its flows.
-  void RecordLoss(const store::SliceRecord& slice, const std::deque<Flow>& flows);
+  // Both replicas in `slice` are gone. Must precede the end of the flows on its `prefix`.
+  void RecordLoss(const store::SliceRecord& slice, Ipv4Prefix prefix,
+                  const std::deque<Flow>& flows);
   void CheckFlow(const Flow& flow);
 
  private:

@@ -1,5 +1,7 @@
 #include "sim/replica_checker.h"
 
+#include "store/address_queries.h"
+
 namespace shardnat::sim {
 namespace {
 
@@ -7,10 +9,16 @@ constexpr int kMaxWritesPerSecond = 40;
 
 }  // namespace
 
+bool ReplicaChecker::SliceState::HasEndpointOf(const Flow& flow) const {
+  return std::ranges::any_of(
+      prefixes, [&](Ipv4Prefix prefix) { return prefix.Contains(flow.public_endpoint->address); });
+}
+
 void ReplicaChecker::ObserveStore(const store::ClusterState& state) {
   lost_flow_checker_.ObserveStore(state);
   for (const auto& [id, record] : state.slices) {
     SliceState& slice = slices_[id];
+    for (const Ipv4Prefix prefix : ListPrefixes(state, record)) slice.prefixes.insert(prefix);
     if (is_repairing_store_ && record.generation == slice.record.generation &&
         std::tie(record.owner, record.buddy) != std::tie(slice.record.owner, slice.record.buddy) &&
         !IsKnownToAReplica(slice.record)) {
@@ -28,7 +36,7 @@ void ReplicaChecker::ObserveStore(const store::ClusterState& state) {
     slice.record = record;
     DetectFlapping(slice);
     DetectLoss(slice);
-    for (const Flow& flow : traffic_.flows()) CheckReplicasHoldFlow(record, flow);
+    for (const Flow& flow : traffic_.flows()) CheckReplicasHoldFlow(slice, flow);
   }
 }
 
@@ -67,8 +75,14 @@ void ReplicaChecker::DetectLoss(SliceState& slice) {
   world_.WriteTrace(TraceLevel::kEvents, "both replicas of slice {} are lost",
                     ToNumber(slice.record.id));
   ++world_.counters()["double_losses"];
-  lost_flow_checker_.RecordLoss(slice.record, traffic_.flows());
-  traffic_.LoseFlows(slice.record.prefix);
+  LoseFlows(slice);
+}
+
+void ReplicaChecker::LoseFlows(const SliceState& slice) {
+  for (const Ipv4Prefix prefix : slice.prefixes) {
+    lost_flow_checker_.RecordLoss(slice.record, prefix, traffic_.flows());
+    traffic_.LoseFlows(prefix);
+  }
 }
 
 std::vector<Node> ReplicaChecker::GetRunningReplicas(const store::SliceRecord& record) const {
@@ -97,13 +111,9 @@ bool ReplicaChecker::HoldsLastReplica(Node node) const {
 void ReplicaChecker::CheckFlow(const Flow& flow) {
   lost_flow_checker_.CheckFlow(flow);
   for (const auto& [id, slice] : slices_) {
-    CheckReplicasHoldFlow(slice.record, flow);
+    CheckReplicasHoldFlow(slice, flow);
     // The XDP program of a killed process can be the first to translate a packet of a lost session.
-    if (slice.is_lost && flow.IsLive(world_.now()) &&
-        slice.record.prefix.Contains(flow.public_endpoint->address)) {
-      lost_flow_checker_.RecordLoss(slice.record, traffic_.flows());
-      traffic_.LoseFlows(slice.record.prefix);
-    }
+    if (slice.is_lost && flow.IsLive(world_.now()) && slice.HasEndpointOf(flow)) LoseFlows(slice);
   }
 }
 
@@ -132,8 +142,9 @@ void ReplicaChecker::CheckAllFlows() {
   }
 }
 
-void ReplicaChecker::CheckReplicasHoldFlow(const store::SliceRecord& record, const Flow& flow) {
-  if (!flow.IsLive(world_.now()) || !record.prefix.Contains(flow.public_endpoint->address)) return;
+void ReplicaChecker::CheckReplicasHoldFlow(const SliceState& slice, const Flow& flow) {
+  if (!flow.IsLive(world_.now()) || !slice.HasEndpointOf(flow)) return;
+  const store::SliceRecord& record = slice.record;
   CheckNoLeaseCoversAnotherFlow(record.id, flow);
   for (const Node shard : GetRunningReplicas(record)) {
     const auto sessions =

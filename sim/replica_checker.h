@@ -42,7 +42,10 @@ class ReplicaChecker {
 
  private:
   struct SliceState {
+    bool HasEndpointOf(const Flow& flow) const;
+
     store::SliceRecord record;  // The newest, which a restored store may lack.
+    std::set<Ipv4Prefix> prefixes;
     std::set<std::tuple<Epoch, uint64_t, store::ReplicaId>> seen_versions;  // With their owners.
     bool is_lost = false;
     Time write_count_start;
@@ -53,9 +56,10 @@ class ReplicaChecker {
   bool IsKnownToAReplica(const store::SliceRecord& record) const;
   void DetectFlapping(SliceState& slice);
   void DetectLoss(SliceState& slice);
+  void LoseFlows(const SliceState& slice);
   void CheckOwnersAreUnique();
   void CheckNoLeaseCoversAnotherFlow(SliceId slice, const Flow& flow);
-  void CheckReplicasHoldFlow(const store::SliceRecord& record, const Flow& flow);
+  void CheckReplicasHoldFlow(const SliceState& slice, const Flow& flow);
 
   World& world_;
   const Cluster& cluster_;

@@ -1,6 +1,7 @@
 #include "sim/simulation.h"
 
 #include "base/check.h"
+#include "store/address_queries.h"
 #include "store/queries.h"
 
 namespace shardnat::sim {
@@ -71,7 +72,9 @@ store::SliceRecord Simulation::GetSlice(SliceId slice) const {
 store::SliceRecord Simulation::GetSlice(const Flow& flow) const {
   const auto& slices = store_.state()->slices;
   const auto entry = std::find_if(slices.begin(), slices.end(), [&](const auto& candidate) {
-    return candidate.second.prefix.Contains(flow.public_endpoint.value().address);
+    return std::ranges::any_of(
+        ListPrefixes(*store_.state(), candidate.second),
+        [&](Ipv4Prefix prefix) { return prefix.Contains(flow.public_endpoint.value().address); });
   });
   SHARDNAT_CHECK(entry != slices.end());
   return entry->second;

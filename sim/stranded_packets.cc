@@ -1,6 +1,7 @@
 #include "sim/stranded_packets.h"
 
 #include "sim/frames.h"
+#include "store/address_queries.h"
 #include "tunnel/datagram.h"
 
 namespace shardnat::sim {
@@ -23,6 +24,7 @@ void StrandedPackets::RecordDatagram(const Message& message, bool is_lost) {
 void StrandedPackets::ObserveStore(const store::ClusterState& state) {
   for (const auto& [id, record] : state.slices) {
     Replicas& replicas = replicas_[id];
+    replicas.prefixes = ListPrefixes(state, record);
     const store::SliceRecord previous = std::exchange(replicas.record, record);
     if (record.buddy && record.buddy != previous.buddy && record.buddy != previous.owner) {
       replicas.start_time = world_.now();
@@ -33,7 +35,9 @@ void StrandedPackets::ObserveStore(const store::ClusterState& state) {
 void StrandedPackets::RecordPacket(PacketId id) {
   const std::optional<Endpoint> endpoint = traffic_.packets()[id].flow->public_endpoint;
   const auto slice = std::ranges::find_if(replicas_, [&](const auto& entry) {
-    return endpoint && entry.second.record.prefix.Contains(endpoint->address);
+    return endpoint && std::ranges::any_of(entry.second.prefixes, [&](Ipv4Prefix prefix) {
+             return prefix.Contains(endpoint->address);
+           });
   });
   traffic_.RecordStrandedPacket(id, slice != replicas_.end() ? slice->second.start_time : Time());
 }

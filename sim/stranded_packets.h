@@ -27,6 +27,7 @@ class StrandedPackets {
 
   struct Replicas {
     store::SliceRecord record;
+    std::vector<Ipv4Prefix> prefixes;
     Time start_time;  // Of the newest.
   };
 

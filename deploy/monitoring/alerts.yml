@@ -68,6 +68,15 @@ groups:
         annotations:
           summary: "Slice {{ $labels.slice }} uses 80% of its ports or more."
 
+      - alert: ShardnatDedicatedAddressesLow
+        expr: |
+          max(shardnat_shard_dedicated_addresses{state="free"})
+          < 0.1 * max(sum by (node) (shardnat_shard_dedicated_addresses))
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Under 10% of the dedicated addresses are free."
+
       - alert: ShardnatFlowsRefused
         expr: sum by (node, reason) (rate(shardnat_refused_packets_total[5m])) > 0
         labels: {severity: warning}

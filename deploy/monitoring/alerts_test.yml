@@ -88,6 +88,22 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: shardnat_shard_dedicated_addresses{node="shard-0",state="free"}
+        values: 0x19 2x19 1x19
+      - series: shardnat_shard_dedicated_addresses{node="shard-0",state="active"}
+        values: 0x19 18x19 19x19
+    alert_rule_test:
+      - {alertname: ShardnatDedicatedAddressesLow, eval_time: 19m, exp_alerts: []}
+      - {alertname: ShardnatDedicatedAddressesLow, eval_time: 39m, exp_alerts: []}
+      - alertname: ShardnatDedicatedAddressesLow
+        eval_time: 51m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: Under 10% of the dedicated addresses are free.
+
+  - interval: 1m
+    input_series:
       - series: shardnat_refused_packets_total{node="shard-0",reason="session_cap"}
         values: 4x9 5+5x20
     alert_rule_test:

@@ -41,6 +41,16 @@ double GetCompletedFraction(uint64_t remaining_count, uint64_t peak_count) {
   return 1 - static_cast<double>(remaining_count) / static_cast<double>(peak_count);
 }
 
+// By kind and state, from the shard with the newest view of etcd. Null if none has answered.
+json GetAddressCounts(const operations::ClusterStatus& status) {
+  const auto newest = std::ranges::max_element(status.shards, {}, [](const auto& shard) {
+    return shard.node.template GetField<store::Revision>("etcd_revision", -1);
+  });
+  if (newest == status.shards.end() || !newest->node.IsReachable()) return nullptr;
+  return {{"shared", newest->node.GetField<CounterMap>("shared_addresses")},
+          {"dedicated", newest->node.GetField<CounterMap>("dedicated_addresses")}};
+}
+
 }  // namespace
 
 json OverviewBuilder::AddSample(const Sample& sample) {
@@ -49,7 +59,7 @@ json OverviewBuilder::AddSample(const Sample& sample) {
   KeepFields(overview["shards"], {"id", "state", "ready", "evacuating", "safe_to_stop", "prefix",
                                   "failure_domain", "refused", "is_refused_known"});
   KeepFields(overview["slices"],
-             {"prefix", "native_shard", "owner", "buddy", "protected", "routed", "problem",
+             {"prefix", "kind", "native_shard", "owner", "buddy", "protected", "routed", "problem",
               "session_count", "port_utilization", "closed_seconds"});
   for (json& shard : overview["shards"]) {
     const ShardId id = ParseShardId(shard["id"].get<std::string>()).value();
@@ -59,6 +69,7 @@ json OverviewBuilder::AddSample(const Sample& sample) {
   overview.update({{"sample_time", FormatCalendarTime(sample.calendar_time)},
                    {"is_session_count_known", status.IsSessionCountKnown()},
                    {"unreported_slice_count", status.CountUnreportedSlices()},
+                   {"addresses", GetAddressCounts(status)},
                    {"failed_nodes", ListFailedNodes(status)},
                    {"routers", CountReadyNodes(status.routers)},
                    {"hosts", CountReadyNodes(status.hosts)},

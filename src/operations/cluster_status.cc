@@ -5,6 +5,7 @@
 #include "admin/client.h"
 #include "base/status.h"
 #include "operations/problem_detection.h"
+#include "store/address_queries.h"
 #include "store/queries.h"
 
 namespace shardnat::operations {
@@ -53,6 +54,9 @@ store::SliceRecord ParseSliceRecord(const json& slice) {
       .epoch = slice.at("epoch"),
       .owner = {parse_shard("owner")},
       .reset_count = slice.at("reset_count")};
+  for (const auto kind : {store::SliceKind::kSharedGroup, store::SliceKind::kDedicatedGroup}) {
+    if (slice.value("kind", "") == GetName(kind)) record.kind = kind;
+  }
   if (!slice.at("buddy").is_null()) record.buddy = {parse_shard("buddy")};
   return record;
 }
@@ -129,6 +133,8 @@ SliceStatus BuildSliceStatus(const store::SliceRecord& record, std::span<const N
   SliceStatus slice{.id = record.id,
                     .prefix = record.prefix,
                     .native_shard = record.native_shard,
+                    .kind = record.kind,
+                    .prefixes = {record.prefix},
                     .owner = record.owner.shard,
                     .epoch = record.epoch,
                     .reset_count = record.reset_count};
@@ -171,6 +177,26 @@ SliceStatus BuildSliceStatus(const store::SliceRecord& record, std::span<const N
   return slice;
 }
 
+void AddGroupPrefixes(const absl::StatusOr<store::ClusterStatePointer>& state,
+                      ClusterStatus& status) {
+  const auto add_prefix = [&](SliceId id, const absl::StatusOr<Ipv4Prefix>& prefix) {
+    const auto slice = std::ranges::lower_bound(status.slices, id, {}, &SliceStatus::id);
+    if (prefix.ok() && slice != status.slices.end() && slice->id == id)
+      slice->prefixes.insert(*prefix);
+  };
+  if (state.ok()) {
+    for (const auto& [prefix, group] : GetAddressBlocks(**state)) add_prefix(group, prefix);
+  }
+  for (const ShardStatus& shard : status.shards) {
+    if (!shard.node.IsReachable()) continue;
+    for (const json& replica : shard.node.report.at("slices")) {
+      for (const std::string& text : replica.value("prefixes", std::vector<std::string>())) {
+        add_prefix(replica.at("id"), ParseIpv4Prefix(text));
+      }
+    }
+  }
+}
+
 // Without etcd, only the other shards can tell whether a silent shard has been removed.
 void AddReportedMembership(ShardMap& shards) {
   NodeNames members;
@@ -207,6 +233,10 @@ ShardState GetShardState(const ShardStatus& shard) {
 std::string_view GetName(ShardState state) {
   constexpr std::array kNames = {"active", "draining", "drained", "down"};
   return kNames.at(ToNumber(state));
+}
+
+bool SliceStatus::Contains(Ipv4Address address) const {
+  return std::ranges::any_of(prefixes, [&](Ipv4Prefix entry) { return entry.Contains(address); });
 }
 
 const ShardStatus* ClusterStatus::FindShard(ShardId id) const {
@@ -291,7 +321,7 @@ void ClusterStatus::AddRemainingWork(const ShardStatus& shard, bool is_drain,
   work.replica_count += shard.owned_slice_count + shard.buddy_slice_count;
   if (is_drain && !AreAllSlicesListed()) work.is_session_count_known = false;
   for (const SliceStatus& slice : slices) {
-    if ((is_drain ? slice.native_shard : slice.owner) != shard.id) continue;
+    if (is_drain ? !slice.BelongsTo(shard.id) : slice.owner != shard.id) continue;
     work.session_count += slice.session_count;
     work.is_session_count_known &= slice.AreCountsKnown();
   }
@@ -355,6 +385,7 @@ ClusterStatus BuildClusterStatus(const absl::StatusOr<store::ClusterStatePointer
   for (auto* group : {&status.routers, &status.hosts}) {
     std::ranges::sort(*group, NodeNameOrder(), &NodeStatus::name);
   }
+  AddGroupPrefixes(state, status);
   MarkUnknownSliceCounts(status);
   status.problems = DetectProblems(status);
   status.is_healthy = status.CheckHealth().ok();

@@ -4,6 +4,7 @@
 #include <map>
 #include <nlohmann/json.hpp>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -84,6 +85,8 @@ struct SliceStatus {
   SliceId id{};
   Ipv4Prefix prefix;
   ShardId native_shard{};
+  store::SliceKind kind = store::SliceKind::kNative;
+  std::set<Ipv4Prefix> prefixes{};  // All that etcd or a replica has, including `prefix`.
   ShardId owner{};
   std::optional<ShardId> buddy;
   Epoch epoch = 0;
@@ -97,6 +100,12 @@ struct SliceStatus {
   double port_utilization = 0;  // The fraction that is bound or in either quarantine.
   nlohmann::json report;        // The owner's whole report of the slice; null without one.
 
+  // Whether its addresses are a part of the shard's prefix.
+  bool BelongsTo(ShardId shard) const {
+    return kind == store::SliceKind::kNative && native_shard == shard;
+  }
+  bool IsDedicated() const { return kind == store::SliceKind::kDedicatedGroup; }
+  bool Contains(Ipv4Address address) const;
   // Otherwise `session_count` and `port_utilization` are 0, whatever the true values.
   bool AreCountsKnown() const { return !report.is_null(); }
 };

@@ -47,9 +47,12 @@ json ToJson(const ShardStatus& shard) {
 json ToJson(const SliceStatus& slice) {
   json entry = slice.report.is_null() ? json::object() : slice.report;
   for (const char* key : {"role", "protection", "generation"}) entry.erase(key);
+  entry["prefixes"] = json::array();
+  for (const Ipv4Prefix prefix : slice.prefixes) entry["prefixes"].push_back(ToString(prefix));
   entry.update(
       {{"id", slice.id},
        {"prefix", ToString(slice.prefix)},
+       {"kind", GetName(slice.kind)},
        {"native_shard", ToString(slice.native_shard)},
        {"owner", ToString(slice.owner)},
        {"buddy", admin::ToStringOrNull(slice.buddy)},

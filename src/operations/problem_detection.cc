@@ -341,20 +341,29 @@ void AddSliceProblem(const ClusterStatus& status, Severity severity, std::string
 
 bool IsOpenAndActive(const ClusterStatus& status, const SliceStatus& slice) {
   const ShardStatus* shard = status.FindShard(slice.native_shard);
-  return slice.closed_seconds == 0 && (shard == nullptr || !shard->is_draining);
+  const bool is_draining = shard != nullptr && shard->is_draining && slice.BelongsTo(shard->id);
+  return slice.closed_seconds == 0 && !is_draining && !slice.IsDedicated();
 }
 
 void DetectClosedSlices(const ClusterStatus& status, Problems& problems) {
+  const size_t previous_count = problems.size();
+  AddSliceProblem(
+      status, kCritical, "dedicated_addresses_closed",
+      [](const SliceStatus& slice) { return slice.IsDedicated() && slice.closed_seconds > 0; },
+      "sessions were lost in a reset, so tenants without an address in another group are refused",
+      problems);
+  if (problems.size() > previous_count) problems.back().makes_unhealthy = false;
   double closed_seconds = 0;
   bool has_open_active_slice = false;
   for (const SliceStatus& slice : status.slices) {
+    if (slice.IsDedicated()) continue;
     closed_seconds = std::max(closed_seconds, slice.closed_seconds);
     has_open_active_slice |= IsOpenAndActive(status, slice);
   }
   if (closed_seconds == 0) return;
   AddSliceProblem(
       status, has_open_active_slice ? kWarning : kCritical, "slice_closed",
-      [](const SliceStatus& slice) { return slice.closed_seconds > 0; },
+      [](const SliceStatus& slice) { return !slice.IsDedicated() && slice.closed_seconds > 0; },
       fmt::format("sessions were lost in a reset, so new flows {} for {:.0f} s more, or until "
                   "`shardnat slice reopen --all --lost-flows-ended`",
                   has_open_active_slice ? "use other slices" : "are refused", closed_seconds),

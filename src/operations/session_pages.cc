@@ -7,6 +7,7 @@
 #include "base/status.h"
 #include "operations/sessions.h"
 #include "os/clock.h"
+#include "store/address_queries.h"
 
 namespace shardnat::operations {
 namespace {
@@ -76,7 +77,10 @@ absl::StatusOr<SessionListPage> FetchSessionPage(OperatorClient& client,
        ++entry) {
     const store::SliceRecord& slice = entry->second;
     if (slice.removed) continue;
-    if (filter.public_endpoint && !slice.prefix.Contains(filter.public_endpoint->address)) continue;
+    if (filter.public_endpoint &&
+        FindSliceOfAddress(state, filter.public_endpoint->address) != &slice) {
+      continue;
+    }
     const bool continues_slice = slice.id == cursor.slice && slice.epoch == cursor.epoch;
     page.next_cursor = continues_slice ? cursor : SessionCursor{slice.id, slice.epoch};
     while (page.next_cursor) {

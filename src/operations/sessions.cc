@@ -54,7 +54,7 @@ std::vector<std::string> ListSessions(OperatorClient& client, const slice::Sessi
   std::vector<std::string> errors;
   bool has_required_slices = HasAllSlices(cluster);
   for (const SliceStatus& slice : cluster.slices) {
-    if (filter.public_endpoint && !slice.prefix.Contains(filter.public_endpoint->address)) continue;
+    if (filter.public_endpoint && !slice.Contains(filter.public_endpoint->address)) continue;
     has_required_slices |= filter.public_endpoint.has_value();
     absl::Status status = ListSliceSessions(client, slice, filter, visit);
     if (!cluster.store_error.empty() && !slice.is_protected)

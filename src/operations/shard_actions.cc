@@ -46,29 +46,16 @@ absl::Status CheckShardsCanBeAdded(const ClusterStatus& status, std::span<const 
   return absl::OkStatus();
 }
 
-// The hosts' flows outlive the loss of every shard and of etcd's data, and so do their maps. All
-// hosts get the same maps, so a missing or malformed reply is ignored.
-store::SeenSlices ListSlicesSeenByHosts(OperatorClient& client) {
-  store::SeenSlices slices;
-  for (const auto& [host, reply] :
-       client.CallNodes(client.ListKnownNodes("host-"),
-                        {.path = "/v1/seen-slices", .timeout = kSeenSlicesTimeout})) {
-    if (!reply.ok() || !reply->contains("slices")) continue;
-    for (const auto& [prefix_text, id] : reply->at("slices").items()) {
-      const absl::StatusOr<Ipv4Prefix> prefix = ParseIpv4Prefix(prefix_text);
-      if (prefix.ok() && id.is_number_unsigned()) slices.emplace(*prefix, id.get<SliceId>());
-    }
-  }
-  return slices;
+absl::Status CheckSlice(const SliceStatus& slice) {
+  if (slice.problem.empty()) return absl::OkStatus();
+  return MakeError(kUnavailable, "slice {}: {}", ToString(slice.prefix), slice.problem);
 }
 
-absl::Status CheckNativeSlices(const ClusterStatus& status, ShardId shard, bool require_ownership) {
+absl::Status CheckOwnsNativeSlices(const ClusterStatus& status, ShardId shard) {
   for (const SliceStatus& slice : status.slices) {
     if (slice.native_shard != shard) continue;
-    if (!slice.problem.empty()) {
-      return MakeError(kUnavailable, "slice {}: {}", ToString(slice.prefix), slice.problem);
-    }
-    if (require_ownership && slice.owner != shard) {
+    RETURN_IF_ERROR(CheckSlice(slice));
+    if (slice.owner != shard) {
       return MakeError(kUnavailable, "slice {} is still on {}", ToString(slice.prefix),
                        ToString(slice.owner));
     }
@@ -78,41 +65,10 @@ absl::Status CheckNativeSlices(const ClusterStatus& status, ShardId shard, bool 
 
 // A slice whose addresses belonged to a removed slice starts with every port in quarantine, and
 // would refuse the new flows of its buckets.
-bool HasQuarantinedSlice(const ClusterStatus& status, ShardId shard) {
-  return std::ranges::any_of(status.slices, [&](const SliceStatus& slice) {
-    if (slice.native_shard != shard || slice.report.is_null()) return false;
-    const nlohmann::json& ports = slice.report.at("ports");
-    return ports.at("quarantined") == ports.at("total");
-  });
-}
-
-// Waits until the native slices of `shards` are protected and out of quarantine. The quarantine
-// ends by itself, so kProtectionTimeout does not apply to it.
-absl::Status WaitForUsableSlices(OperatorClient& client, std::span<const ShardId> shards) {
-  while (true) {
-    ClusterStatus status;
-    RETURN_IF_ERROR(os::RetryWhileUnavailable(kProtectionTimeout, kPollInterval, [&] {
-      status = client.GetStatus();
-      if (!status.store_error.empty()) return absl::UnavailableError(status.store_error);
-      for (const ShardId shard : shards) {
-        RETURN_IF_ERROR(CheckNativeSlices(status, shard, /*require_ownership=*/false));
-      }
-      return absl::OkStatus();
-    }));
-    const auto is_quarantined = [&](ShardId shard) { return HasQuarantinedSlice(status, shard); };
-    if (std::ranges::none_of(shards, is_quarantined)) return absl::OkStatus();
-    std::this_thread::sleep_for(kProgressInterval);
-  }
-}
-
-// Upstream drops the replies to a new prefix until its routes have arrived.
-void WaitForRoutePropagation(const ClusterStatus& status) {
-  double delay_s = 0;
-  for (const NodeStatus* node : status.GetNodes()) {
-    if (node->IsReachable())
-      delay_s = std::max(delay_s, node->report.value("route_propagation_s", 0.0));
-  }
-  std::this_thread::sleep_for(std::chrono::duration<double>(delay_s));
+bool IsQuarantined(const SliceStatus& slice) {
+  if (slice.report.is_null()) return false;
+  const nlohmann::json& ports = slice.report.at("ports");
+  return ports.at("total") != 0 && ports.at("quarantined") == ports.at("total");
 }
 
 // Returns text such as "12 sessions (7 on shard-0, 5 on shard-2)" for the shard's native slices, or
@@ -120,7 +76,7 @@ void WaitForRoutePropagation(const ClusterStatus& status) {
 std::optional<std::string> DescribeSessions(const ClusterStatus& status, ShardId shard) {
   std::map<ShardId, uint64_t> counts_by_owner;
   for (const SliceStatus& slice : status.slices) {
-    if (slice.native_shard == shard && slice.session_count > 0) {
+    if (slice.BelongsTo(shard) && slice.session_count > 0) {
       counts_by_owner[slice.owner] += slice.session_count;
     }
   }
@@ -152,7 +108,7 @@ absl::Status CheckDrain(const ClusterStatus& status, const ShardStatus& shard) {
   }
   uint64_t referral_count = 0;
   for (const SliceStatus& slice : status.slices) {
-    if (slice.native_shard != shard.id || slice.report.is_null()) continue;
+    if (!slice.BelongsTo(shard.id) || slice.report.is_null()) continue;
     referral_count += slice.report.value("referral_count", uint64_t{0});
   }
   if (referral_count > 0) {
@@ -178,6 +134,48 @@ absl::Status RemoveShard(OperatorClient& client, ShardId shard, bool discard_ses
 
 }  // namespace
 
+// The hosts' flows outlive the loss of every shard and of etcd's data, and so do their maps. All
+// hosts get the same maps, so a missing or malformed reply is ignored.
+store::SeenSlices ListSlicesSeenByHosts(OperatorClient& client) {
+  store::SeenSlices slices;
+  for (const auto& [host, reply] :
+       client.CallNodes(client.ListKnownNodes("host-"),
+                        {.path = "/v1/seen-slices", .timeout = kSeenSlicesTimeout})) {
+    if (!reply.ok() || !reply->contains("slices")) continue;
+    for (const auto& [prefix_text, id] : reply->at("slices").items()) {
+      const absl::StatusOr<Ipv4Prefix> prefix = ParseIpv4Prefix(prefix_text);
+      if (prefix.ok() && id.is_number_unsigned()) slices.emplace(*prefix, id.get<SliceId>());
+    }
+  }
+  return slices;
+}
+
+absl::Status WaitForUsableSlices(OperatorClient& client,
+                                 const std::function<bool(const SliceStatus&)>& is_selected) {
+  while (true) {
+    ClusterStatus status;
+    RETURN_IF_ERROR(os::RetryWhileUnavailable(kProtectionTimeout, kPollInterval, [&] {
+      status = client.GetStatus();
+      if (!status.store_error.empty()) return absl::UnavailableError(status.store_error);
+      std::erase_if(status.slices, std::not_fn(is_selected));
+      for (const SliceStatus& slice : status.slices) RETURN_IF_ERROR(CheckSlice(slice));
+      return absl::OkStatus();
+    }));
+    // The quarantine ends by itself, so kProtectionTimeout does not apply to it.
+    if (std::ranges::none_of(status.slices, IsQuarantined)) return absl::OkStatus();
+    std::this_thread::sleep_for(kProgressInterval);
+  }
+}
+
+void WaitForRoutePropagation(const ClusterStatus& status) {
+  double delay_s = 0;
+  for (const NodeStatus* node : status.GetNodes()) {
+    if (node->IsReachable())
+      delay_s = std::max(delay_s, node->report.value("route_propagation_s", 0.0));
+  }
+  std::this_thread::sleep_for(std::chrono::duration<double>(delay_s));
+}
+
 absl::Status AddShards(OperatorClient& client, std::span<const ShardId> shards) {
   client.IncludeShards(shards);
   RETURN_IF_ERROR(os::RetryWhileUnavailable(kRegistrationTimeout, kPollInterval, [&] {
@@ -197,7 +195,9 @@ absl::Status AddShards(OperatorClient& client, std::span<const ShardId> shards) 
   };
   if (latest != nullptr &&
       std::count_if(latest->intents.begin(), latest->intents.end(), is_member) > 1) {
-    RETURN_IF_ERROR(WaitForUsableSlices(client, shards));
+    RETURN_IF_ERROR(WaitForUsableSlices(client, [&](const SliceStatus& slice) {
+      return std::ranges::any_of(shards, std::bind_front(&SliceStatus::BelongsTo, &slice));
+    }));
   }
   WaitForRoutePropagation(client.GetStatus());
   Random random = Random::CreateFromEntropy();
@@ -240,7 +240,7 @@ absl::Status CheckShardAction(const ClusterStatus& status, ShardAction action, S
   if (action == ShardAction::kDrain) return CheckDrain(status, *entry);
   if (action == ShardAction::kEvacuate) return CheckEvacuation(status, *entry);
   RETURN_IF_ERROR(CheckShardIsActive(*entry));
-  return CheckNativeSlices(status, shard, /*require_ownership=*/true);
+  return CheckOwnsNativeSlices(status, shard);
 }
 
 absl::Status WaitForShardAction(OperatorClient& client, ShardAction action, ShardId shard,

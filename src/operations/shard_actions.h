@@ -8,10 +8,19 @@
 #include <string>
 
 #include "operations/operator_client.h"
+#include "store/actions.h"
 
 namespace shardnat::operations {
 
 enum class ShardAction : uint8_t { kAdd, kDrain, kUndrain, kEvacuate, kRemove };
+
+// The steps that an addition of shards and one of addresses share.
+store::SeenSlices ListSlicesSeenByHosts(OperatorClient& client);
+// Waits until the selected slices are routed, protected and out of quarantine.
+absl::Status WaitForUsableSlices(OperatorClient& client,
+                                 const std::function<bool(const SliceStatus&)>& is_selected);
+// Upstream drops the replies to a new prefix until its routes have arrived.
+void WaitForRoutePropagation(const ClusterStatus& status);
 
 // Creates the shards' slices, waits until they have buddies, usable ports and routes, and then
 // gives them buckets in one map version. Refuses a draining, drained or evacuated shard.

@@ -4,6 +4,7 @@
 
 #include "base/status.h"
 #include "store/actions.h"
+#include "store/address_queries.h"
 #include "store/queries.h"
 
 namespace shardnat::operations {
@@ -47,8 +48,9 @@ absl::Status MakeUnknownSliceError(Ipv4Prefix prefix) {
 absl::StatusOr<ShardId> ResetSlice(OperatorClient& client, Ipv4Prefix prefix) {
   ASSIGN_OR_RETURN(const store::ClusterStatePointer checked, client.GetStore().ReadState());
   const ClusterStatus status = client.GetStatus();
-  const auto slice = std::find_if(status.slices.begin(), status.slices.end(),
-                                  [&](const SliceStatus& entry) { return entry.prefix == prefix; });
+  const auto slice =
+      std::find_if(status.slices.begin(), status.slices.end(),
+                   [&](const SliceStatus& entry) { return entry.prefixes.contains(prefix); });
   const store::SliceRecord* record =
       slice == status.slices.end() ? nullptr : checked->slices.Find(slice->id);
   if (record == nullptr) return MakeUnknownSliceError(prefix);
@@ -73,7 +75,10 @@ absl::Status ReopenSlices(OperatorClient& client, std::optional<Ipv4Prefix> pref
   bool has_match = false;
   for (const auto& entry : checked->slices) {
     const store::SliceRecord& record = entry.second;
-    if (record.removed || (prefix && record.prefix != *prefix)) continue;
+    if (record.removed ||
+        (prefix && std::ranges::count(ListPrefixes(*checked, record), *prefix) == 0)) {
+      continue;
+    }
     has_match = true;
     if (!store::MayHaveLostFlows(*checked, record)) continue;
     // Names the reset that was checked, so that a retry cannot reopen the slice after another one.

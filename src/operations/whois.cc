@@ -21,12 +21,7 @@ constexpr Duration kBusyRetryInterval = 100ms;
 
 json MakeAnswer(Endpoint public_endpoint, std::string_view result,
                 const std::vector<std::string>& reasons = {}) {
-  json answer = {{"public", ToString(public_endpoint)}, {"result", result}, {"reasons", reasons}};
-  for (const char* key : {"tenant", "vm", "protocol", "inside_address", "inside_port", "remote",
-                          "start_time", "end_time"}) {
-    answer[key] = nullptr;
-  }
-  return answer;
+  return MakeWhoisAnswer(ToString(public_endpoint), result, reasons);
 }
 
 // Returns the Unix epoch if `reply` has no time at `key`.
@@ -60,6 +55,16 @@ json FindEndTime(const json& binding, const NodeReplies& replies) {
 }
 
 }  // namespace
+
+json MakeWhoisAnswer(const std::string& subject, std::string_view result,
+                     const std::vector<std::string>& reasons) {
+  json answer = {{"public", subject}, {"result", result}, {"reasons", reasons}};
+  for (const char* key : {"tenant", "vm", "protocol", "inside_address", "inside_port", "remote",
+                          "start_time", "end_time"}) {
+    answer[key] = nullptr;
+  }
+  return answer;
+}
 
 json MergeReplies(Endpoint public_endpoint, const NodeReplies& replies) {
   std::vector<std::string> reasons = {

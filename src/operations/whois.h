@@ -9,6 +9,10 @@
 
 namespace shardnat::operations {
 
+// Returns an answer about the endpoint or address `subject`, with null in the fields of a flow.
+nlohmann::json MakeWhoisAnswer(const std::string& subject, std::string_view result,
+                               const std::vector<std::string>& reasons = {});
+
 // Asks the session table of the endpoint's owner.
 nlohmann::json FindCurrentBinding(OperatorClient& client, Endpoint public_endpoint);
 

@@ -41,11 +41,11 @@ void Reconfigurer::HandleClusterChange() {
   const store::SliceRecord& record = records_.record();
   own_eligibility_ = GetEligibility(state, context_.self.shard);
   if (record.buddy) buddy_eligibility_ = GetEligibility(state, record.buddy->shard);
-  // A draining shard serves its own slices until their sessions have ended.
-  must_leave_ =
-      own_eligibility_ <= Eligibility::kEvacuating ||
-      (own_eligibility_ == Eligibility::kDraining &&
-       (record.native_shard != context_.self.shard || !store::HoldsBuckets(state, record.id)));
+  // A draining shard serves the slices of its prefix until their sessions have ended.
+  must_leave_ = own_eligibility_ <= Eligibility::kEvacuating ||
+                (own_eligibility_ == Eligibility::kDraining &&
+                 (record.IsGroup() || record.native_shard != context_.self.shard ||
+                  !store::HoldsBuckets(state, record.id)));
 }
 
 void Reconfigurer::HandleNewBuddy(Time now) {

@@ -137,6 +137,19 @@ absl::StatusOr<Transaction> PlanTenantChange(const ClusterState& state, TenantId
   return transaction;
 }
 
+absl::Status CheckAddressCount(TenantId tenant, size_t count) {
+  if (count <= kMaxAddressesPerTenant) return absl::OkStatus();
+  return MakeInvalidArgument("tenant {} would have {} addresses; the limit is {}", ToNumber(tenant),
+                             count, kMaxAddressesPerTenant);
+}
+
+void StartAllocation(TenantId tenant, uint64_t now_us, AddressRecord& record) {
+  std::vector<Allocation>& history = record.allocations;
+  if (history.size() == kMaxAllocationHistorySize) history.erase(history.begin());
+  // The history stays ordered if this machine's clock is behind.
+  history.push_back({tenant, std::max(now_us, record.generation + 1)});
+}
+
 // Chooses the addresses of one allocation.
 class AddressChooser {
  public:
@@ -297,10 +310,7 @@ std::vector<Ipv4Address> ListAllocatedAddresses(const ClusterState& state, Tenan
 
 absl::StatusOr<Transaction> PlanAllocation(const ClusterState& state, TenantId tenant,
                                            size_t total_count, uint64_t now_us) {
-  if (total_count > kMaxAddressesPerTenant) {
-    return MakeInvalidArgument("tenant {} would have {} addresses; the limit is {}",
-                               ToNumber(tenant), total_count, kMaxAddressesPerTenant);
-  }
+  RETURN_IF_ERROR(CheckAddressCount(tenant, total_count));
   const size_t current_count = ListAllocatedAddresses(state, tenant).size();
   if (current_count >= total_count) return Transaction();
   const size_t count = total_count - current_count;
@@ -313,15 +323,32 @@ absl::StatusOr<Transaction> PlanAllocation(const ClusterState& state, TenantId t
   }
   std::vector<AddressRecord> records;
   while (records.size() < count) {
-    AddressRecord record = GetAddressRecord(state, chooser.TakeAddress(count - records.size()));
-    std::vector<Allocation>& history = record.allocations;
-    // The history stays ordered if this machine's clock is behind.
-    const uint64_t start_time_us = std::max(now_us, record.generation + 1);
-    if (history.size() == kMaxAllocationHistorySize) history.erase(history.begin());
-    history.push_back({tenant, start_time_us});
-    records.push_back(std::move(record));
+    records.push_back(GetAddressRecord(state, chooser.TakeAddress(count - records.size())));
+    StartAllocation(tenant, now_us, records.back());
   }
   return PlanTenantChange(state, tenant, std::move(records), now_us);
+}
+
+absl::StatusOr<Transaction> PlanAddressAssignment(const ClusterState& state, TenantId tenant,
+                                                  Ipv4Address address, uint64_t now_us) {
+  ASSIGN_OR_RETURN(const SliceRecord* slice, FindAddress(state, address));
+  AddressRecord record = GetAddressRecord(state, address);
+  const bool is_own = record.GetTenant() == tenant;
+  if (is_own && record.IsAllocated()) return Transaction();
+  const AddressState address_state = GetAddressState(state, *slice, record);
+  if (!is_own && address_state != AddressState::kFree) {
+    return MakeFailedPrecondition(
+        "{} is not free: it is {} and {}", ToString(address),
+        slice->kind == SliceKind::kDedicatedGroup ? "dedicated" : "shared", GetName(address_state));
+  }
+  RETURN_IF_ERROR(CheckAddressCount(tenant, ListAllocatedAddresses(state, tenant).size() + 1));
+  if (is_own) {
+    record.allocations.back().release_time_us = 0;
+    record.is_emptying = record.is_drained;
+  } else {
+    StartAllocation(tenant, now_us, record);
+  }
+  return PlanTenantChange(state, tenant, {record}, now_us);
 }
 
 absl::StatusOr<Transaction> PlanAddressRelease(const ClusterState& state, TenantId tenant,

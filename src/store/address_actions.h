@@ -34,6 +34,9 @@ std::vector<Ipv4Address> ListAllocatedAddresses(const ClusterState& state, Tenan
 // those that have been free for longest, because allowlists outlive an allocation.
 absl::StatusOr<Transaction> PlanAllocation(const ClusterState& state, TenantId tenant,
                                            size_t total_count, uint64_t now_us);
+// Allocates `address`, which must be free or `tenant`'s. It cancels a release that has not ended.
+absl::StatusOr<Transaction> PlanAddressAssignment(const ClusterState& state, TenantId tenant,
+                                                  Ipv4Address address, uint64_t now_us);
 // Has no effect unless `address` is allocated to `tenant`.
 absl::StatusOr<Transaction> PlanAddressRelease(const ClusterState& state, TenantId tenant,
                                                Ipv4Address address, uint64_t now_us);

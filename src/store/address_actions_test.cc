@@ -174,6 +174,20 @@ TEST_F(AddressActionsTest, DrainedAddressStaysWithItsTenantAndIsNotAllocatedAgai
   EXPECT_THAT(Allocate(kSecond, 1), ElementsAre(address));
 }
 
+TEST_F(AddressActionsTest, OnlyItsTenantCanTakeBackAnAddressThatIsBeingReleased) {
+  AddAddresses("198.19.0.0/30");
+  const Ipv4Address address = Ipv4Address::FromOctets(198, 19, 0, 2);
+  Apply(PlanAddressAssignment(state(), kFirst, address, ++now_us_));
+  EXPECT_THAT(PlanAddressAssignment(state(), kFirst, address, now_us_)->writes, IsEmpty());
+  Apply(PlanAddressRelease(state(), kFirst, address, ++now_us_));
+  const Transaction confirmation = PlanEmptyAddress(GetAddressRecord(state(), address));
+  EXPECT_THAT(PlanAddressAssignment(state(), kSecond, address, now_us_).status().ToString(),
+              HasSubstr("is not free: it is dedicated and releasing"));
+  Apply(PlanAddressAssignment(state(), kFirst, address, ++now_us_));
+  EXPECT_EQ(Execute(confirmation), Outcome::kRejected);
+  EXPECT_THAT(GetUsable(kFirst), ElementsAre(testing::Field(&DedicatedAddress::address, address)));
+}
+
 TEST_F(AddressActionsTest, ConfirmationOfAnEarlierDrainIsRejected) {
   const Ipv4Address address = Ipv4Address::FromOctets(198, 18, 0, 1);
   Apply(PlanAddressDrain(state(), address, true, ++now_us_));

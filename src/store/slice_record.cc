@@ -1,8 +1,14 @@
 #include "store/slice_record.h"
 
+#include <array>
 #include <tuple>
 
 namespace shardnat::store {
+
+std::string_view GetName(SliceKind kind) {
+  constexpr std::array kNames = {"native", "shared", "dedicated"};
+  return kNames.at(ToNumber(kind));
+}
 
 bool IsNewer(const SliceRecord& left, const SliceRecord& right) {
   return std::tie(left.epoch, left.generation) > std::tie(right.epoch, right.generation);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <string_view>
 
 #include "base/address.h"
 #include "base/ids.h"
@@ -23,6 +24,8 @@ enum class SliceKind : uint8_t {
   kSharedGroup,
   kDedicatedGroup,  // The home of no bucket. Flows reach it by referral.
 };
+
+std::string_view GetName(SliceKind kind);  // "native", "shared" or "dedicated".
 
 // Names the replicas that hold every session of a slice. It changes only by compare-and-swap.
 struct SliceRecord {

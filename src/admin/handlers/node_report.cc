@@ -11,6 +11,7 @@
 #include "base/status.h"
 #include "os/clock.h"
 #include "shard/uplink_monitor.h"
+#include "store/address_queries.h"
 #include "store/queries.h"
 #include "tunnel/keys.h"
 
@@ -102,6 +103,7 @@ json BuildSliceReport(const shard::HostedSliceStatus& hosted) {
   const nat::PortUsage& ports = hosted.slice.ports;
   return {{"id", record.id},
           {"prefix", ToString(record.prefix)},
+          {"kind", GetName(record.kind)},
           {"native_shard", ToString(record.native_shard)},
           {"owner", ToString(record.owner.shard)},
           {"buddy", record.buddy ? json(ToString(record.buddy->shard)) : json()},
@@ -126,6 +128,17 @@ json BuildSliceReport(const shard::HostedSliceStatus& hosted) {
             {"quarantined", ports.quarantined_count},
             {"free", ports.free_count},
             {"restricted", ports.restricted_count}}}};
+}
+
+// The cluster's dedicated or shared addresses, by state.
+CounterMap CountAddresses(const store::ClusterState& state, bool is_dedicated) {
+  CounterMap counts = {{std::string(GetName(store::AddressState::kActive)), 0}};
+  if (is_dedicated) counts[std::string(GetName(store::AddressState::kFree))] = 0;
+  VisitAddresses(state, [&](Ipv4Address address, const store::SliceRecord& slice) {
+    if ((slice.kind == store::SliceKind::kDedicatedGroup) != is_dedicated) return;
+    ++counts[std::string(GetName(GetAddressState(state, slice, GetAddressRecord(state, address))))];
+  });
+  return counts;
 }
 
 }  // namespace
@@ -209,6 +222,8 @@ absl::StatusOr<json> BuildReport(server::ShardServer& node) {
        {"blocked_destinations", blocked_destinations},
        {"refused", status.refusals},
        {"cluster_slice_count", cluster_slice_count},
+       {"shared_addresses", CountAddresses(*state, /*is_dedicated=*/false)},
+       {"dedicated_addresses", CountAddresses(*state, /*is_dedicated=*/true)},
        {"slices", std::move(slices)}});
 }
 

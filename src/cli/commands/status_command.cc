@@ -77,8 +77,11 @@ void AppendSlices(const ClusterStatus& status, bool show_all, std::vector<std::s
   for (const operations::SliceStatus& slice : status.slices) {
     if (!show_all && slice.problem.empty()) continue;
     has_rows = true;
-    table.AddRow({ToString(slice.prefix), ToString(slice.native_shard), ToString(slice.owner),
-                  slice.buddy ? ToString(*slice.buddy) : "", std::to_string(slice.epoch),
+    table.AddRow({ToString(slice.prefix),
+                  slice.BelongsTo(slice.native_shard) ? ToString(slice.native_shard)
+                                                      : std::string(GetName(slice.kind)),
+                  ToString(slice.owner), slice.buddy ? ToString(*slice.buddy) : "",
+                  std::to_string(slice.epoch),
                   FormatCountOrUnknown(slice.session_count, slice.AreCountsKnown()),
                   slice.problem});
   }

@@ -4,6 +4,7 @@ const REFRESH_INTERVAL_MS = 500;
 const REQUEST_TIMEOUT_MS = 15000;
 // A sample is normally at most 2.5 s old: its interval, a silent node's timeout, and one refresh.
 const MAX_SAMPLE_AGE_S = 4;
+const MAX_LISTED_GROUP_COUNT = 8;
 const MAX_DETAILED_SHARD_COUNT = 12;
 const MAX_FAILED_NODE_COUNT = 6;
 const RECENT_REFUSAL_AGE_S = 60;
@@ -127,6 +128,7 @@ function renderTraffic({traffic, is_session_count_known: isCountKnown}) {
 }
 
 const isClosed = (slice) => slice.closed_seconds > 0;
+const isGroup = (slice) => slice.kind === 'shared' || slice.kind === 'dedicated';
 
 function renderTotals(overview) {
   const {slices, shards} = overview;
@@ -232,11 +234,34 @@ function renderShards({shards, slices, problems, are_all_slices_listed: areAllSl
   const isCompact = shards.length > MAX_DETAILED_SHARD_COUNT;
   document.getElementById('shards').classList.toggle('compact', isCompact);
   setChildren('shards', shards.map((shard) => {
-    const nativeSlices = slices.filter((slice) => slice.native_shard === shard.id)
+    const nativeSlices = slices.filter((slice) => !isGroup(slice) && slice.native_shard === shard.id)
         .map((slice) => ({...slice, severity: sliceSeverities.get(slice.prefix)}));
     return createShardCard(
         shard, nativeSlices, areAllSlicesListed, nodeSeverities.get(shard.id), isCompact);
   }));
+}
+
+// Lists the groups with a problem, and then those whose ports are fullest.
+function renderAddresses({addresses, slices, problems}) {
+  const severities = mapSeverities(problems, 'slices');
+  const getRank = (group) => (group.severity ? 2 : 0) + (group.port_utilization ?? 0);
+  const groups = slices.filter(isGroup)
+      .map((slice) => ({...slice, severity: severities.get(slice.prefix)}))
+      .sort((left, right) => getRank(right) - getRank(left));
+  const hasDrain = ['draining', 'drained'].some((state) => addresses?.shared[state] > 0);
+  document.getElementById('address-section').hidden = groups.length === 0 && !hasDrain;
+  const children = Object.entries(addresses ?? {}).flatMap(([kind, counts]) => {
+    const parts = Object.entries(counts).filter(([, count]) => count > 0)
+        .map(([state, count]) => `${formatNumber(count)} ${state}`);
+    return parts.length > 0 ? [createElement('p', '', `${kind}: ${parts.join(', ')}`)] : [];
+  });
+  if (groups.length > 0) children.push(createSliceTable(groups.slice(0, MAX_LISTED_GROUP_COUNT)));
+  if (groups.length > MAX_LISTED_GROUP_COUNT) {
+    children.push(createElement('p', 'secondary',
+        `${formatCount(groups.length - MAX_LISTED_GROUP_COUNT, 'more group')}; ` +
+        'see shardnat status --slices.'));
+  }
+  setChildren('addresses', children);
 }
 
 function renderTenants({tenants, is_session_count_known: isCountKnown}) {
@@ -277,6 +302,7 @@ function renderOverview(overview) {
   renderTraffic(overview);
   renderTotals(overview);
   renderShards(overview);
+  renderAddresses(overview);
   renderTenants(overview);
   renderEvents('failovers', overview.failovers);
   renderEvents('handoffs', overview.handoffs);
