@@ -1,0 +1,1 @@
+shardnat_add_benchmark(usage DEPENDS shardnat::usage TEST_ARGUMENTS usage 2)

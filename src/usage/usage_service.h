@@ -1,0 +1,81 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <thread>
+
+#include "base/node_core.h"
+#include "usage/inventory.h"
+#include "usage/recorder.h"
+#include "usage/replicator.h"
+#include "usage/settings.h"
+
+namespace shardnat::usage {
+
+struct ServiceStatus {
+  absl::Status disk_status;
+  absl::Status copy_status;  // Of the latest push.
+  size_t file_count = 0;
+  size_t damaged_file_count = 0;
+};
+
+// A shard's usage. One thread collects the counts and pushes them to another shard, one writes the
+// disk, and one pulls, so that neither a stalled disk nor a silent peer delays the other copy.
+// Thread-safe.
+class UsageService {
+ public:
+  // A crash loses this much, and the time of a push.
+  static constexpr Duration kCollectionInterval = 4s;
+
+  struct Options {
+    Settings settings;  // With a directory.
+    ShardId shard{};
+    Incarnation incarnation = 0;
+    wire::KeyRing cluster_keys;
+    Replicator::StateGetter get_state;
+    // Returns what has been counted since the last call. Calls are serialized.
+    std::function<std::vector<std::pair<VmKey, Counts>>()> collect_counts;
+  };
+
+  // Serves other shards on the TCP port of `endpoint`. `events` must outlive the service.
+  static absl::StatusOr<std::unique_ptr<UsageService>> Start(Options options, Endpoint endpoint,
+                                                             EventSink& events);
+  // Collects, pushes and saves once more.
+  ~UsageService();
+
+  void SetKeys(wire::KeyRing keys) { channel_->SetKeys(std::move(keys)); }
+  ServiceStatus GetStatus() const;
+  // Includes the counts up to now.
+  absl::StatusOr<Inventory> GetInventory(Period period);
+  // Blocks on the disk.
+  absl::StatusOr<Records> RunQuery(const Query& query, std::span<const FileId> ids) {
+    return files_.RunQuery(query, ids);
+  }
+
+ private:
+  UsageService(Options options, EventSink& events);
+
+  void CollectCounts();
+  void PushFiles();
+  absl::Status MaintainFiles();
+  Minute GetFirstRetainedMinute() const;
+  absl::Status CheckIsLoaded() const;
+  // Raises an event if `status` differs from `previous`, which is guarded by `status_mutex_`.
+  void UpdateStatus(absl::Status& previous, const absl::Status& status, const std::string& name);
+
+  const Options options_;
+  EventSink& events_;
+  FileStore files_;
+  std::atomic<bool> is_loaded_ = false;
+  std::mutex recorder_mutex_;
+  Recorder recorder_;                // Guarded by recorder_mutex_.
+  std::atomic<Minute> open_minute_;  // A copy of Recorder::GetOpenMinute().
+  std::optional<PeerChannel> channel_;
+  Replicator replicator_;
+  mutable std::mutex status_mutex_;
+  absl::Status disk_status_;
+  absl::Status copy_status_;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace shardnat::usage
