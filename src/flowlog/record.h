@@ -4,10 +4,15 @@
 
 #include "flowlog/wall_time.h"
 #include "nat/flow_event.h"
+#include "packet/end_reason.h"
 
 namespace shardnat::flowlog {
 
 using EventKind = nat::FlowEvent::Kind;
+
+// An existing binding has a record within this time, which allows for the duration of a report.
+inline constexpr auto kMaxRecordInterval =
+    std::chrono::ceil<std::chrono::seconds>(nat::kActiveReportInterval + 15min);
 
 // A stored nat::FlowEvent.
 struct BindingRecord {
@@ -17,6 +22,7 @@ struct BindingRecord {
   Endpoint public_endpoint;
   packet::FlowKey flow;  // `remote` is 0.0.0.0:0 unless destinations are logged.
   VmId vm{};
+  nat::EndReason end_reason = nat::EndReason::kUnknown;  // Only of kDeleted.
 
   bool operator==(const BindingRecord&) const = default;
 };

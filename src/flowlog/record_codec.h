@@ -3,6 +3,8 @@
 // The stored form of a record. `bytes` always has one of the two record sizes, which selects the
 // layout. What runs for each record that is written is inline.
 
+#include <algorithm>
+#include <array>
 #include <optional>
 
 #include "base/field_codec.h"
@@ -20,6 +22,12 @@ constexpr size_t GetRecordSize(bool has_destination) {
 // The first byte of a binding record has the event kind above the 5 bits of the protocol number.
 inline constexpr int kKindShift = 5;
 inline constexpr uint8_t kCoverageType = 0xff;
+// That of a deletion instead has this flag, its end reason, and 2 bits that index kStoredProtocols.
+inline constexpr uint8_t kEndReasonFlag = 0x80;
+inline constexpr int kEndReasonShift = 2;
+inline constexpr std::array kStoredProtocols = {packet::Protocol::kTcp, packet::Protocol::kUdp,
+                                                packet::Protocol::kIcmp};
+static_assert(ToNumber(nat::EndReason::kCount) <= kEndReasonFlag >> kEndReasonShift);
 
 using shardnat::ReadField;
 using shardnat::WriteField;
@@ -49,6 +57,13 @@ inline void VisitBindingFields(auto& time, auto& start_time, auto& binding, size
 [[gnu::flatten]] inline void EncodeBinding(WallTime time, WallTime start_time, const auto& binding,
                                            MutableBytes bytes) {
   bytes[0] = ToNumber(binding.kind) << kKindShift | ToNumber(binding.flow.protocol);
+  if constexpr (requires { binding.end_reason; }) {
+    if (binding.kind == EventKind::kDeleted) {
+      bytes[0] =
+          kEndReasonFlag | ToNumber(binding.end_reason) << kEndReasonShift |
+          (std::ranges::find(kStoredProtocols, binding.flow.protocol) - kStoredProtocols.begin());
+    }
+  }
   uint8_t* cursor = &bytes[1];
   VisitBindingFields(time, start_time, binding, bytes.size(),
                      [&](const auto&... fields) { (WriteField(cursor, fields), ...); });
@@ -58,6 +73,12 @@ void EncodeCoverage(const CoverageRecord& coverage, MutableBytes bytes);
 std::optional<Record> DecodeRecord(Bytes bytes);
 
 inline bool IsCoverage(Bytes bytes) { return bytes[0] == kCoverageType; }
+
+// Of a binding record.
+inline TenantId DecodeTenant(Bytes bytes) {
+  constexpr size_t kOffset = 19;  // After the first byte, two times and an endpoint.
+  return TenantId{Load32(&bytes[kOffset])};
+}
 
 struct IndexFields {
   WallTime time;

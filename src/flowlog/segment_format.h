@@ -19,7 +19,9 @@
 
 namespace shardnat::flowlog {
 
-inline constexpr std::string_view kSegmentMagic = "SNATFLW1";
+inline constexpr std::string_view kSegmentMagic = "SNATFLW2";
+// Up to release 0.6.0. Its records are those of version 2 without an end reason.
+inline constexpr std::string_view kFirstSegmentMagic = "SNATFLW1";
 inline constexpr size_t kSegmentHeaderSize = 12;
 inline constexpr size_t kEntryNumberSize = 4;
 inline constexpr size_t kIndexHeaderSize = 16;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <numeric>
 
 #include "os/file.h"
 #include "os/system_error.h"
@@ -48,7 +49,8 @@ absl::Status SegmentReader::ReadHeader() {
     return absl::OkStatus();  // The writer stopped before the header reached the disk.
   }
   const size_t record_size = Load32(&header[kSegmentMagic.size()]);
-  if (!AsStringView(header).starts_with(kSegmentMagic) ||
+  const std::string_view magic = AsStringView(header).substr(0, kSegmentMagic.size());
+  if ((magic != kSegmentMagic && magic != kFirstSegmentMagic) ||
       (record_size != kRecordSize && record_size != kRecordSizeWithDestination)) {
     return MakeFailedPrecondition("{} is not a flow log of format {}", paths_.entries.native(),
                                   kSegmentMagic);
@@ -82,18 +84,35 @@ absl::StatusOr<std::vector<Record>> SegmentReader::FindRecords(Endpoint key) con
   return records;
 }
 
-absl::Status SegmentReader::ScanRecords(absl::FunctionRef<void(const Record&)> visit) const {
+absl::StatusOr<size_t> SegmentReader::ScanEntries(const auto& visit) const {
   std::vector<uint8_t> buffer(kEntriesPerRead * entry_size_);
   for (uint64_t offset = kSegmentHeaderSize;; offset += buffer.size()) {
     ASSIGN_OR_RETURN(const size_t size, ReadAtOffset(entries_, paths_.entries, offset, buffer));
     for (Bytes entries(buffer.data(), size); entries.size() >= entry_size_;
          entries = entries.subspan(entry_size_)) {
-      const auto record = DecodeRecord(entries.first(entry_size_).subspan(kEntryNumberSize));
-      if (!record) return absl::OkStatus();
-      visit(*record);
+      if (!visit(entries.first(entry_size_).subspan(kEntryNumberSize))) return offset + size;
     }
-    if (size < buffer.size()) return absl::OkStatus();
+    if (size < buffer.size()) return offset + size;
   }
+}
+
+absl::Status SegmentReader::ScanRecords(absl::FunctionRef<void(const Record&)> visit) const {
+  return ScanEntries([&](Bytes bytes) {
+           const std::optional<Record> record = DecodeRecord(bytes);
+           if (record) visit(*record);
+           return record.has_value();
+         })
+      .status();
+}
+
+absl::StatusOr<size_t> SegmentReader::ScanBindings(
+    std::optional<TenantId> tenant, absl::FunctionRef<void(const BindingRecord&)> visit) const {
+  return ScanEntries([&](Bytes bytes) {
+    if (IsCoverage(bytes) || (tenant && DecodeTenant(bytes) != *tenant)) return true;
+    const std::optional<Record> record = DecodeRecord(bytes);
+    if (record) visit(std::get<BindingRecord>(*record));
+    return record.has_value();
+  });
 }
 
 absl::Status SegmentReader::WalkChain(Endpoint key,
@@ -110,6 +129,26 @@ absl::Status SegmentReader::WalkChain(Endpoint key,
                        paths_.entries.native());
     }
     visit(*record);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status EraseLaterSegments(const std::filesystem::path& directory, WallTime time,
+                                std::vector<uint64_t>& numbers) {
+  for (size_t kept_count = 0; kept_count < numbers.size();) {
+    const size_t middle = std::midpoint(kept_count, numbers.size());
+    size_t index = middle;
+    WallTime start = WallTime::max();  // Of the first segment from `middle` on that has a record.
+    while (start == WallTime::max() && index < numbers.size()) {
+      const auto segment = SegmentReader::Open(GetSegmentPaths(directory, numbers[index++]));
+      if (!absl::IsNotFound(segment.status())) RETURN_IF_ERROR(segment.status());
+      start = segment.ok() ? segment->GetTimeRange().first : WallTime();
+    }
+    if (start > time) {
+      numbers.resize(middle);
+    } else {
+      kept_count = index;
+    }
   }
   return absl::OkStatus();
 }

@@ -20,12 +20,17 @@ class SegmentReader {
   WallTimeRange GetTimeRange() const { return time_range_; }
   // Returns the records whose GetKey() is `key`, starting with the last one written.
   absl::StatusOr<std::vector<Record>> FindRecords(Endpoint key) const;
+  // Visits the binding records, or those of `tenant`. Returns the number of bytes read.
+  absl::StatusOr<size_t> ScanBindings(std::optional<TenantId> tenant,
+                                      absl::FunctionRef<void(const BindingRecord&)> visit) const;
 
  private:
   SegmentReader() = default;
 
   absl::Status ReadHeader();
   absl::Status ReadTimeRange();
+  // Stops when `visit(Bytes record)` returns false. Returns the number of bytes read.
+  absl::StatusOr<size_t> ScanEntries(const auto& visit) const;
   absl::Status ScanRecords(absl::FunctionRef<void(const Record&)> visit) const;
   absl::Status WalkChain(Endpoint key, absl::FunctionRef<void(const Record&)> visit) const;
 
@@ -35,5 +40,10 @@ class SegmentReader {
   size_t entry_size_ = kEntryNumberSize + kRecordSize;
   WallTimeRange time_range_;
 };
+
+// Removes from `numbers` the segments that start after `time`, by bisection. If a step of the clock
+// has disordered the segments, the result can lack some that matter, and with them the coverage.
+absl::Status EraseLaterSegments(const std::filesystem::path& directory, WallTime time,
+                                std::vector<uint64_t>& numbers);
 
 }  // namespace shardnat::flowlog

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <numeric>
 
 #include "base/status.h"
 #include "flowlog/coverage_history.h"
@@ -13,9 +12,6 @@ namespace {
 
 using Verdict = Attribution::Verdict;
 
-// An existing binding has a record within this time, which allows for the duration of a report.
-constexpr auto kLookBehind =
-    std::chrono::ceil<std::chrono::seconds>(nat::kActiveReportInterval + 15min);
 // A replica that was synchronized at some time has written a coverage record within this time.
 constexpr auto kLookAhead = 60s;
 // Only the start time in a kCreated record is exact. The others come from a rounded age.
@@ -53,28 +49,6 @@ absl::Status AddEvidence(const SegmentReader& segment, Endpoint endpoint, WallTi
   return absl::OkStatus();
 }
 
-// Removes from `numbers` the segments that start after `time`, by bisection. If a step of the clock
-// has disordered the segments, the result can lack some that matter, and with them the coverage.
-absl::Status EraseLaterSegments(const std::filesystem::path& directory, WallTime time,
-                                std::vector<uint64_t>& numbers) {
-  for (size_t kept_count = 0; kept_count < numbers.size();) {
-    const size_t middle = std::midpoint(kept_count, numbers.size());
-    size_t index = middle;
-    WallTime start = WallTime::max();  // Of the first segment from `middle` on that has a record.
-    while (start == WallTime::max() && index < numbers.size()) {
-      const auto segment = SegmentReader::Open(GetSegmentPaths(directory, numbers[index++]));
-      if (!absl::IsNotFound(segment.status())) RETURN_IF_ERROR(segment.status());
-      start = segment.ok() ? segment->GetTimeRange().first : WallTime();
-    }
-    if (start > time) {
-      numbers.resize(middle);
-    } else {
-      kept_count = index;
-    }
-  }
-  return absl::OkStatus();
-}
-
 // Reads the segments from the newest to the oldest that matters.
 absl::StatusOr<Evidence> CollectEvidence(const std::filesystem::path& directory, Endpoint endpoint,
                                          WallTimeRange period, Duration lease) {
@@ -93,7 +67,7 @@ absl::StatusOr<Evidence> CollectEvidence(const std::filesystem::path& directory,
     RETURN_IF_ERROR(AddEvidence(*segment, endpoint, period, lease, evidence));
     evidence.searched_start =
         std::min(evidence.searched_start, *number == 1 ? WallTime() : range.first);
-    if (evidence.previous || range.first < period.first - kLookBehind) break;
+    if (evidence.previous || range.first < period.first - kMaxRecordInterval) break;
   }
   return evidence;
 }
@@ -141,7 +115,8 @@ Attribution EvaluateEvidence(const Evidence& evidence, const CoverageHistory& hi
   }
   if (!history.IsComplete(*coverage, period)) return {Verdict::kNotCovered};
   const WallTime intact_start = std::max(coverage->last_loss_time, evidence.searched_start);
-  const WallTime required_start = std::max(coverage->table_start, period.first - kLookBehind);
+  const WallTime required_start =
+      std::max(coverage->table_start, period.first - kMaxRecordInterval);
   return {is_previous_current || intact_start < required_start ? Verdict::kUnbound
                                                                : Verdict::kIncomplete};
 }

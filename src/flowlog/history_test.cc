@@ -1,0 +1,134 @@
+#include "flowlog/history.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "flowlog/log_directory.h"
+#include "flowlog/record_codec.h"
+#include "os/testing/temporary_directory.h"
+
+namespace shardnat::flowlog {
+namespace {
+
+constexpr WallTime kHistoryStart = FromUnixMilliseconds(1'700'000'000'000);
+
+class HistoryTest : public testing::Test {
+ protected:
+  void WriteLog(size_t shard, std::vector<BindingRecord> records, size_t records_per_segment,
+                bool log_destinations = true) {
+    std::ranges::sort(records, {}, &BindingRecord::time);
+    LogDirectory log = LogDirectory::Open({.directory = directories_[shard].GetPath(),
+                                           .log_destinations = log_destinations})
+                           .value();
+    for (size_t index = 0; index < records.size(); ++index) {
+      std::vector<uint8_t> entry(kEntryNumberSize + GetRecordSize(log_destinations));
+      const BindingRecord& record = records[index];
+      EncodeBinding(record.time, record.start_time, record,
+                    MutableBytes(entry).subspan(kEntryNumberSize));
+      ASSERT_TRUE(log.AppendEntries(entry).ok());
+      if ((index + 1) % records_per_segment == 0) {
+        ASSERT_TRUE(log.FinishSegment().ok());
+      }
+    }
+  }
+
+  std::vector<BindingRecord> ListHistory(const HistoryFilter& filter, WallTime from, size_t limit) {
+    std::vector<BindingRecord> sessions;
+    for (std::optional<HistoryCursor> cursor = HistoryCursor{from}; cursor;) {
+      std::vector<HistoryScan> scans;
+      for (const os::TemporaryDirectory& directory : directories_) {
+        scans.push_back(ScanHistory(directory.GetPath(), filter, *cursor, limit).value());
+      }
+      const HistoryPage page = MergeScans(scans, filter, *cursor, limit);
+      EXPECT_LE(page.sessions.size(), limit);
+      sessions.insert(sessions.end(), page.sessions.begin(), page.sessions.end());
+      if (page.next_cursor == cursor) return ADD_FAILURE() << "no progress", sessions;
+      cursor = page.next_cursor;
+    }
+    return sessions;
+  }
+
+  static BindingRecord MakeDeletion(uint32_t number, WallTime start_time, WallTime end_time) {
+    constexpr std::array kProtocols = {packet::Protocol::kTcp, packet::Protocol::kUdp,
+                                       packet::Protocol::kIcmp};
+    return {end_time,
+            EventKind::kDeleted,
+            start_time,
+            {{1 + number % 2}, static_cast<uint16_t>(number)},
+            {.tenant = TenantId{number % 3},
+             .protocol = kProtocols[number / 3 % 3],
+             .inside = {{number % 5}},
+             .remote = {{1 + number % 7}, 25}},
+            VmId{number},
+            static_cast<nat::EndReason>(number % ToNumber(nat::EndReason::kCount))};
+  }
+
+  std::array<os::TemporaryDirectory, 3> directories_;
+};
+
+TEST_F(HistoryTest, EveryPageSizeListsEachMatchingSessionOnce) {
+  std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  std::vector<BindingRecord> all;
+  std::array<std::vector<BindingRecord>, 3> logs;
+  for (uint32_t number = 0; number < 600; ++number) {
+    const WallTime end_time = kHistoryStart + random() % 300 * 100ms;
+    BindingRecord record =
+        all.emplace_back(MakeDeletion(number, end_time - random() % 10 * 1s, end_time));
+    const size_t owner = random() % 3;
+    logs[owner].push_back(record);
+    record.time += random() % 2001 * 1ms;
+    if (random() % 10 != 0) logs[(owner + 1) % 3].push_back(record);
+  }
+  for (size_t shard = 0; shard < logs.size(); ++shard) WriteLog(shard, logs[shard], 60);
+  std::ranges::sort(all, {}, [](const BindingRecord& record) {
+    return std::pair(record.time, record.public_endpoint);
+  });
+  for (const size_t limit : {1, 7, 1000}) {
+    EXPECT_TRUE(ListHistory({}, {}, limit) == all);
+    const HistoryFilter filter = {.tenant = TenantId{1},
+                                  .public_address = Ipv4Address{2},
+                                  .latest_start_time = kHistoryStart + 15s};
+    std::vector<BindingRecord> expected = all;
+    std::erase_if(expected, [&](const BindingRecord& record) {
+      return ToNumber(record.vm) % 6 != 1 || record.time < kHistoryStart + 10s ||
+             record.start_time > filter.latest_start_time;
+    });
+    EXPECT_TRUE(ListHistory(filter, kHistoryStart + 10s, limit) == expected);
+  }
+}
+
+TEST_F(HistoryTest, SearchFollowsALongSessionAndThenStops) {
+  const BindingRecord deletion = MakeDeletion(1, kHistoryStart, kHistoryStart + 5h + 1min);
+  std::vector<BindingRecord> records = {deletion};
+  for (int hour = 1; hour < 12; ++hour) {
+    records.push_back(MakeDeletion(4, kHistoryStart + hour * 1h, kHistoryStart + hour * 1h));
+    if (hour > 5) continue;
+    records.push_back(deletion);
+    records.back().time = kHistoryStart + hour * 1h;
+    records.back().kind = EventKind::kActive;
+  }
+  WriteLog(0, records, 1);
+  // A search that reached the last segment would fail.
+  std::filesystem::resize_file(GetSegmentPaths(directories_[0].GetPath(), records.size()).index, 1);
+  EXPECT_TRUE(ListHistory({.latest_start_time = kHistoryStart}, kHistoryStart, 10) ==
+              std::vector{deletion});
+}
+
+TEST_F(HistoryTest, SearchByDestinationCountsTheRecordsWithoutOne) {
+  WriteLog(0, {MakeDeletion(1, kHistoryStart, kHistoryStart)}, 1, /*log_destinations=*/false);
+  const auto scan =
+      ScanHistory(directories_[0].GetPath(), {.remote_address = Ipv4Address{2}}, {}, 1);
+  EXPECT_EQ(scan.value().undecided_count, 1);
+}
+
+TEST_F(HistoryTest, DeletionsOfTheFirstFormatHaveAnUnknownReason) {
+  std::filesystem::copy("src/flowlog/testdata/0.1.0", directories_[0].GetPath());
+  const std::vector<BindingRecord> sessions = ListHistory({}, {}, 100);
+  EXPECT_FALSE(sessions.empty());
+  for (const BindingRecord& session : sessions)
+    EXPECT_EQ(session.end_reason, nat::EndReason::kUnknown);
+}
+
+}  // namespace
+}  // namespace shardnat::flowlog
