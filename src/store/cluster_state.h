@@ -7,6 +7,7 @@
 #include "placement/placement_map.h"
 #include "store/access_records.h"
 #include "store/address_records.h"
+#include "store/policy_records.h"
 #include "store/record_table.h"
 #include "store/records.h"
 #include "store/slice_record.h"
@@ -31,6 +32,7 @@ struct ClusterState {
   ReservationTable reservations;
   RecordTable<HostRecord> hosts;    // Includes removed hosts.
   RecordTable<TokenRecord> tokens;  // Includes revoked tokens.
+  RecordTable<RuleRecord> rules;    // Includes removed rules.
 
   placement::MapPointer
       map;  // Without the released holdings. Null before the first shard is added.

@@ -96,6 +96,7 @@ void ClusterStateBuilder::MergeEntries(std::span<const KeyValue> entries) {
   MergeRecords(latest, kReservationKeyPrefix, DecodeReservationPage, state_.reservations);
   MergeRecords(latest, kHostKeyPrefix, DecodeHostRecord, state_.hosts);
   MergeRecords(latest, kTokenKeyPrefix, DecodeTokenRecord, state_.tokens);
+  MergeRecords(latest, kRuleKeyPrefix, DecodeRuleRecord, state_.rules);
   MergeRecords(latest, kAddressPoolKeyPrefix, DecodeAddressPool, state_.address_pools);
   MergeRecords(latest, kAddressKeyPrefix, DecodeAddressRecord, state_.addresses);
   MergeRecords(latest, kSliceKeyPrefix, DecodeSliceRecord, state_.slices);

@@ -18,6 +18,7 @@ inline constexpr std::string_view kAddressPoolKeyPrefix = "/shardnat/address_poo
 // These must sort last, in this order, so that one range can list everything else.
 inline constexpr std::string_view kTenantKeyPrefix = "/shardnat/tenants/";
 inline constexpr std::string_view kTokenKeyPrefix = "/shardnat/tokens/";
+inline constexpr std::string_view kRuleKeyPrefix = "/shardnat/traffic_rules/";
 inline constexpr std::string_view kAddressKeyPrefix = "/shardnat/used_addresses/";
 inline constexpr std::string_view kReservationKeyPrefix = "/shardnat/vm_addresses/";
 inline constexpr std::string_view kVmPageKeyPrefix = "/shardnat/vms/";

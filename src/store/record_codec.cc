@@ -5,6 +5,7 @@
 #include "store/access_records.h"
 #include "store/address_records.h"
 #include "store/keys.h"
+#include "store/policy_records.h"
 #include "store/records.h"
 #include "store/records.pb.h"
 #include "store/slice_record.h"
@@ -365,6 +366,34 @@ absl::StatusOr<TokenRecord> DecodeTokenRecord(const KeyValue& entry) {
   if (const auto& host = message.host(); message.has_host()) {
     record.host = {HostId{host.id()}, {host.tunnel_address()}, {host.admin_address()}};
   }
+  return record;
+}
+
+std::string GetRuleKey(RuleId id) { return MakeKey(kRuleKeyPrefix, id); }
+
+Transaction::Write EncodeRecord(const RuleRecord& record) {
+  proto::Rule message;
+  message.set_id(ToNumber(record.id));
+  message.set_generation(record.generation);
+  if (record.match.tenant) message.set_tenant(ToNumber(*record.match.tenant));
+  message.set_protocol(ToNumber(record.match.protocol));
+  EncodePrefix(record.match.remote, *message.mutable_prefix());
+  message.set_port(record.match.port);
+  message.set_denied(record.is_denied);
+  message.set_removed(record.is_removed);
+  return MakeWrite(GetRuleKey(record.id), message.SerializeAsString());
+}
+
+absl::StatusOr<RuleRecord> DecodeRuleRecord(const KeyValue& entry) {
+  ASSIGN_OR_RETURN(const auto message, DecodeMessage<proto::Rule>(entry));
+  RuleRecord record{RuleId{message.id()},
+                    message.generation(),
+                    {std::nullopt, static_cast<packet::Protocol>(message.protocol()),
+                     DecodePrefix(message.prefix()), static_cast<uint16_t>(message.port())},
+                    message.denied(),
+                    message.removed(),
+                    entry.revision};
+  if (message.has_tenant()) record.match.tenant = TenantId{message.tenant()};
   return record;
 }
 

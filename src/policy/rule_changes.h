@@ -1,0 +1,19 @@
+#pragma once
+
+#include "policy/rule_set.h"
+
+namespace shardnat::policy {
+
+// Includes removed rules. It bounds what the rules take in etcd and in every worker.
+inline constexpr size_t kMaxRuleCount = 65'536;
+
+// Returns the rule with `match`, or null. One that is in force precedes a removed one.
+const store::RuleRecord* FindRuleWithMatch(const RuleTable& rules, const store::RuleMatch& match);
+
+// Both return an empty transaction if nothing must change. An addition fails with kAlreadyExists
+// if a rule with that match has the other action.
+absl::StatusOr<store::Transaction> PlanRuleAddition(const RuleTable& rules,
+                                                    const store::RuleMatch& match, bool is_denied);
+store::Transaction PlanRuleRemoval(const RuleTable& rules, store::RuleId id);
+
+}  // namespace shardnat::policy
