@@ -16,14 +16,13 @@ In both, the segments equal those of a connection in the opposite state, so no f
 |---|---|
 | Count no RST | Every abort leaks |
 | A shorter timeout for unfinished connections | Ends a half-closed connection whose response is slow, and a paused VM's |
-| Probe every idle connection | A masquerading VM that has lost its conntrack entry answers with a RST, although its socket's next segment would restore the entry |
+| Probe every idle connection | Millions of healthy connections get segments that no endpoint sent, to find a RST that the host itself has lost |
 | Any RST only suspects, and the probe alone decides | A stateful firewall is silent about a closed socket, so each of its aborts leaks |
 | **The rule stays, and probes correct it in both directions** | Chosen |
 
-A probe is a TCP keepalive that the agent writes into the VM. The answer goes through the ordinary rule: an ACK cancels a RST, and a RST at the server's last ACK closes.
-Only a socket that awaits the server is probed: after a RST, after its own FIN, in a handshake, or with unacknowledged data. Its answer is thus what the server would get.
-A RST that answers a probe is confirmed by two more probes, like any other, so a firewall that rejects for a few seconds ends nothing.
-If the VM is silent, the server is probed too, because a connection whose server has no socket is dead whatever the VM does.
+A probe is a TCP keepalive that the agent writes into the VM. It does so after a RST, after the VM's FIN, in a handshake, and while data is unacknowledged.
+**Only the VM's ACK keeps a connection, and only the server's RST ends one.** If the VM sends no ACK, the server is probed too, because a connection whose server
+has no socket is dead whatever the VM does. That RST is confirmed by two more probes of the VM, like any other.
 
 ## Why the shards' keepalives failed, and these do not
 
@@ -44,7 +43,10 @@ which would cost the data path a second cache line, so the agent reads each TCP 
 
 The first version consumed the VM's next pure ACK however late it came. A scenario with a silent VM lost a real one, which could be a window update. An ACK now counts for 1 s.
 
+It also let the VM's RST close, on the argument that the server's next segment would get the same answer. A churn of 1,006,448 connections disproved that: a container's
+conntrack rejected a probe after a reused tuple's handshake, and accepted the container's own data 15 s later. With default timeouts the probe would have ended that connection.
+
 ## What stays undecidable
 
-A VM that answers nothing equals a paused one. If its server is silent too, the session stays. If it ignored an exact RST and is also silent for both probes, the RST counts.
+A VM that answers nothing equals a paused one. The session stays while its server is silent too, or keeps its socket. If it ignored an exact RST and is also silent for both probes, the RST counts.
 A socket that vanishes from a connection with nothing outstanding is not probed, for the reason in the table.

@@ -226,23 +226,36 @@ TEST_F(FlowScannerTest, SocketThatAwaitsNothingGetsNoProbe) {
   EXPECT_TRUE(vm_probes_.empty());
 }
 
-TEST_F(FlowScannerTest, OrphanThatTimesOutEndsAtTheNextProbe) {
+TEST_F(FlowScannerTest, OrphanThatTimesOutEndsIfItsServerHasNoSocket) {
   OpenAndHalfCloseConnection();
   vm_answer_ = {101, 101, 500, 0, tcp::kAck};
-  EXPECT_TRUE(RunFor(60s).empty());
-  ASSERT_EQ(vm_probes_.size(), 4);
+  EXPECT_TRUE(RunFor(30s).empty());
+  ASSERT_EQ(vm_probes_.size(), 3);
   const TcpSegment& probe = vm_probes_.back();
   EXPECT_EQ(std::tie(probe.sequence, probe.ack, probe.window), std::tuple(499U, 101U, 77));
   vm_answer_ = {101, 101, 0, 0, tcp::kRst};
-  EXPECT_FALSE(RunFor(30s).empty());
+  remote_answer_ = {500, 500, 0, 0, tcp::kRst};
+  EXPECT_FALSE(RunFor(60s).empty());
 }
 
-TEST_F(FlowScannerTest, FirewallThatRejectsForAFewSecondsEndsNothing) {
+TEST_F(FlowScannerTest, VmsResetOfAProbeEndsNothing) {
   OpenAndHalfCloseConnection();
   vm_answer_ = {101, 101, 0, 0, tcp::kRst};
-  EXPECT_TRUE(RunFor(9s).empty());
-  vm_answer_ = {101, 101, 500, 0, tcp::kAck};
+  remote_answer_ = {500, 500, 101, 0, tcp::kAck};
   EXPECT_TRUE(RunFor(700s).empty());
+
+  SendSyn();
+  DeliverSegment({499, 500, 100, 0, tcp::kSyn | tcp::kAck});
+  vm_answer_ = {100, 100, 0, 0, tcp::kRst};
+  ExpectNoticeAfter(60s + kMaxPacketAge);
+}
+
+TEST_F(FlowScannerTest, ServerThatHasSentItsFinIsProbedAlthoughItHasAcknowledgedOnlyTheSyn) {
+  OpenConnection();
+  DeliverSegment({500, 501, 100, 0, tcp::kFin | tcp::kAck});
+  SendSegment({101, 101, 501, 0, tcp::kAck});  // Its device has dropped its FIN.
+  remote_answer_ = {501, 501, 0, 0, tcp::kRst};
+  EXPECT_FALSE(RunFor(20s).empty());
 }
 
 TEST_F(FlowScannerTest, ConnectionOfASilentVmEndsOnlyAtTheServersReset) {
@@ -285,6 +298,7 @@ TEST_F(FlowScannerTest, UnansweredProbeConsumesNoDataKeepaliveOrAbort) {
   for (const TcpSegment& segment :
        std::vector<TcpSegment>{{100, 101, 500, 0, tcp::kAck},
                                {99, 99, 500, 0, tcp::kAck},
+                               {100, 100, 500, 0, tcp::kAck | tcp::kPsh},
                                {100, 100, 500, 0, tcp::kRst | tcp::kAck}}) {
     ++inside_port_;
     OpenAndResetConnection();

@@ -70,6 +70,20 @@ def test_reset_that_the_vms_socket_survives_ends_no_session(start_cluster):
         assert_delivery(server, client)
 
 
+def test_firewall_that_resets_probes_ends_no_session(start_cluster):
+    """A masquerading VM acts thus until its socket's next segment restores the conntrack entry."""
+    cluster = start_cluster(shards=2, hosts=1, settings=SETTINGS)
+    client, server = connect_pair(cluster)
+    client.shutdown(socket.SHUT_WR)
+    time.sleep(0.1)  # For the server's delayed ACK.
+    cluster.run_in(VM, "nft", """add table ip test;
+        add chain ip test input { type filter hook input priority 0; };
+        add rule ip test input tcp sport 7000 reject with tcp reset""")
+    time.sleep(4)
+    cluster.run_in(VM, "nft", "delete table ip test")
+    assert_delivery(server, client)
+
+
 def test_socket_that_ends_without_a_segment_loses_its_session(start_cluster):
     cluster = start_cluster(shards=2, hosts=1, settings=SETTINGS)
     pairs = [connect_pair(cluster, server_port=7000 + index) for index in range(2)]
@@ -79,6 +93,7 @@ def test_socket_that_ends_without_a_segment_loses_its_session(start_cluster):
         client.close()
     time.sleep(0.2)
     abort_connection(pairs[0][1])
+    cluster.run_in("internet", "nft", "delete table ip test")
 
     # The VM's firewall drops the probes, and the server's socket ends silently too.
     drop_segments(cluster, VM, "input", "tcp sport 7001-7002")

@@ -77,7 +77,7 @@ struct SocketProbes {
 
   tunnel::CoarseTime last_time = 0;
   uint8_t count = 0;
-  bool awaits_vm = false;
+  bool awaits_vm = false;  // It has sent no ACK.
   bool awaits_remote = false;
 };
 
@@ -145,8 +145,9 @@ struct FlowEntry {
                       : tcp.TrackRemoteAnswer(packet.segment))) {
       return false;
     }
-    (is_outbound ? probes.awaits_vm : probes.awaits_remote) = false;
-    // The RST may come from a firewall, so it needs the same confirmation as any other.
+    if (!is_outbound) probes.awaits_remote = false;
+    if (is_outbound && !packet.segment.HasFlag(packet::tcp::kRst)) probes.awaits_vm = false;
+    // The remote endpoint's RST needs the same confirmation as any other.
     if (!was_closed && tcp.IsClosed()) RecordPacketTime(now);
     return true;
   }

@@ -180,8 +180,6 @@ class TcpConnection {
   }
 
   // Whether the VM's socket may have ended, or survived a RST, without a segment that shows it.
-  // Such a socket awaits the remote endpoint's segments. Any other may be live although the VM
-  // answers with a RST, because its own next segment restores the state of a NAT in the VM.
   bool NeedsProbe() const {
     return is_confirmed_ && !AreBothFinsAcked() &&
            (has_seen_reset_ || has_vm_fin_ || is_syn_pending_ || !has_vm_acked_ ||
@@ -190,7 +188,7 @@ class TcpConnection {
   // A server that may have no socket yet could take a probe for the ACK of a SYN cookie.
   bool CanProbeRemote() const {
     return has_vm_acked_ && !is_syn_pending_ && !IsClosed() &&
-           (!has_syn_ || !FollowsSyn(remote_ack_) || highest_end_ != vm_ack_);
+           (!has_syn_ || !FollowsSyn(remote_ack_) || has_remote_sent_data_);
   }
   bool IsClosed() const {
     return is_refused_ || IsResetByRemote() || IsResetByVm() || AreBothFinsAcked();
@@ -208,8 +206,10 @@ class TcpConnection {
   // These return false, and change nothing, unless `segment` can be the answer to a probe.
   bool TrackVmAnswer(const TcpSegment& segment) {
     if (!IsProbeAnswer(segment, remote_ack_, vm_end_)) return false;
+    // A RST proves nothing: a NAT in the VM may have lost a state that its socket will restore.
+    if (segment.HasFlag(packet::tcp::kRst)) return true;
     TrackOutbound(segment, /*is_after_pause=*/true);
-    has_seen_reset_ = segment.HasFlag(packet::tcp::kRst);
+    has_seen_reset_ = false;
     return true;
   }
   bool TrackRemoteAnswer(const TcpSegment& segment) {
@@ -232,11 +232,11 @@ class TcpConnection {
 
   // `sender_end` is the end of what its sender has sent. The sender's own keepalives precede that.
   static bool IsProbeAnswer(const TcpSegment& segment, uint32_t probe_ack, uint32_t sender_end) {
+    namespace tcp = packet::tcp;
     if (!segment.IsEmpty()) return false;
-    return segment.flags == packet::tcp::kRst
-               ? segment.sequence == probe_ack
-               : (segment.flags & (packet::tcp::kAck | packet::tcp::kRst)) == packet::tcp::kAck &&
-                     segment.sequence + 1 != sender_end;
+    if (segment.flags == tcp::kRst) return segment.sequence == probe_ack;
+    return (segment.flags & (tcp::kAck | tcp::kRst | tcp::kPsh)) == tcp::kAck &&
+           segment.sequence + 1 != sender_end;
   }
 
   uint32_t GetSynEnd() const { return syn_sequence_ + 1 + syn_data_size_; }
@@ -393,6 +393,7 @@ class TcpConnection {
   void TrackInboundData(const TcpSegment& segment) {
     const uint32_t end = segment.sequence_end;
     if (!packet::IsInRange(end, vm_ack_ + 1, highest_end_ + packet::kLargeGap)) return;
+    has_remote_sent_data_ |= !segment.HasFlag(packet::tcp::kSyn);
     if (segment.HasFlag(packet::tcp::kFin)) {
       has_remote_fin_ = true;
       remote_fin_end_ = end;
@@ -464,8 +465,9 @@ class TcpConnection {
   bool has_vm_sent_since_reset_ : 1 = false;
   bool has_remote_sent_since_reset_ : 1 = false;
   bool has_delivered_copy_ : 1 = false;
-  bool is_in_ack_run_ : 1 = false;   // The last segment was a redundant ACK.
-  bool is_in_data_run_ : 1 = false;  // The last inbound segment was a late original.
+  bool is_in_ack_run_ : 1 = false;         // The last segment was a redundant ACK.
+  bool is_in_data_run_ : 1 = false;        // The last inbound segment was a late original.
+  bool has_remote_sent_data_ : 1 = false;  // Or a FIN.
 };
 
 }  // namespace shardnat::host
