@@ -6,10 +6,10 @@
 #include "base/status.h"
 #include "cluster/network_commands.h"
 #include "cluster/switch_table.h"
-#include "load/driver/thread_priority.h"
 #include "load/workload/population.h"
 #include "os/clock.h"
 #include "os/network_namespace.h"
+#include "os/scheduling.h"
 #include "os/system_error.h"
 #include "packet/ip_header.h"
 
@@ -25,11 +25,15 @@ using cluster::MachineKind;
 constexpr size_t kMaxOverlayDatagramSize = 56'000;
 constexpr uint32_t kTrunkQueueBytes = 64 << 20;
 constexpr size_t kMaxFlushFrameCount = 8192;
-constexpr int kOverlayBufferBytes = 16 << 20;
+// A longer queue would only deliver packets that have expired.
+constexpr int kOverlayBufferBytes = 4 << 20;
 constexpr int kStopPollMs = 100;
 constexpr Duration kRouterMaskRepeatInterval = 100ms;
 // Where a frame's destination address has the number of its machine.
 constexpr size_t kMachineNumberOffset = ETH_ALEN - sizeof(uint16_t);
+
+// The overlay's threads stand for a NIC and its interrupts, which do not wait for a busy worker.
+void PreemptNodes() { os::SetThreadRealtimePriority(1).IgnoreError(); }
 
 }  // namespace
 
@@ -131,7 +135,7 @@ absl::Status Overlay::StartReceiver(uint16_t index, const LocalUnderlay& underla
   threads_.emplace_back([this, socket = std::move(socket),
                          injector = std::move(injector)](const std::stop_token& stop) {
     pthread_setname_np(pthread_self(), "overlay-input");
-    RaiseThreadPriority();
+    PreemptNodes();
     io::ReceiveBatch batch;
     while (!stop.stop_requested()) {
       pollfd event{.fd = socket.GetDescriptor(), .events = POLLIN};
@@ -147,7 +151,7 @@ absl::Status Overlay::StartReceiver(uint16_t index, const LocalUnderlay& underla
 
 void Overlay::SendUntilStopped(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "overlay-output");
-  RaiseThreadPriority();
+  PreemptNodes();
   uint64_t sent_mask = 0;
   Time next_mask_time;
   while (!stop.stop_requested()) {
