@@ -12,6 +12,10 @@ namespace {
 constexpr Duration kActiveIntervalPerHost = 500us;
 constexpr Duration kMinActiveInterval = 100ms;
 constexpr Duration kMaxActiveInterval = 750ms;
+// Beyond 2,000 hosts with deliveries the interval grows further, which bounds the rate of probes.
+// The greatest one still ends a loss within the promised 3 s.
+constexpr Duration kIntervalPerBusyHost = 375us;
+constexpr Duration kMaxBusyInterval = 2s;
 constexpr Duration kIdleIntervalPerHost = 250ms;
 constexpr Duration kMinIdleInterval = 1s;
 constexpr Duration kMaxIsolatedInterval = 500ms;
@@ -50,6 +54,7 @@ std::optional<ShardId> HostMonitor::RecordDelivery(Time now,
   const auto get_turn = [&](VmId vm) { return std::pair(vm <= host.probed_vm, vm); };
   if (!host.next_vm) {
     host.next_vm = attachment.vm;
+    ++busy_count_;
     ScheduleProbe(attachment.GetHostEndpoint(), host);
   } else if (get_turn(attachment.vm) < get_turn(*host.next_vm)) {
     host.next_vm = attachment.vm;
@@ -109,6 +114,7 @@ void HostMonitor::ProbeHost(Time now, Endpoint endpoint) {
   if (may_have_lost_echo && !host.has_relayed_echo) host.compared_relay.reset();
   if (!may_have_lost_echo || host.has_direct_echo) RecordProbeResult(host);
   const std::optional<VmId> delivered_vm = std::exchange(host.next_vm, std::nullopt);
+  busy_count_ -= int{delivered_vm.has_value()};
   host.probed_vm = delivered_vm.value_or(host.probed_vm);
   host.last_probe_time = now;
   if (handler_.SendProbe(now, endpoint, host.probed_vm, std::nullopt)) {
@@ -177,8 +183,9 @@ void HostMonitor::ScheduleProbe(Endpoint endpoint, Host& host) {
   if ((host.unanswered_count > 0 || host.candidate_echo_count > 0) && !host.is_dead) {
     interval = kRetryInterval;
   } else if (host.next_vm || host.relay) {
-    interval =
-        std::clamp(host_count * kActiveIntervalPerHost, kMinActiveInterval, kMaxActiveInterval);
+    interval = std::max(
+        std::clamp(host_count * kActiveIntervalPerHost, kMinActiveInterval, kMaxActiveInterval),
+        std::min(busy_count_ * kIntervalPerBusyHost, kMaxBusyInterval));
   }
   if (is_worker_isolated_) interval = std::min(interval, kMaxIsolatedInterval);
   schedule_.erase({host.next_probe_time, endpoint});

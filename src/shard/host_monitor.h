@@ -99,6 +99,7 @@ class HostMonitor {
   Handler& handler_;
   absl::flat_hash_map<Endpoint, Host> hosts_;
   absl::btree_set<std::pair<Time, Endpoint>> schedule_;  // Each Host::next_probe_time.
+  int64_t busy_count_ = 0;                               // Of the hosts with a Host::next_vm.
   size_t relayed_count_ = 0;
   size_t dead_count_ = 0;
   size_t failed_search_count_ = 0;

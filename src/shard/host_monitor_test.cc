@@ -79,6 +79,19 @@ TEST_F(HostMonitorTest, OneOfTwentyThousandHostsIsRelayedWithinOneSecond) {
   EXPECT_TRUE(monitor_.ListSilentHosts(now_).empty());
 }
 
+TEST_F(HostMonitorTest, TwentyThousandBusyHostsGetTenThousandProbesASecond) {
+  std::vector<tunnel::AttachmentId> attachments;
+  for (uint32_t host = 0; host < 20'000; ++host) attachments.push_back(MakeAttachment(host));
+  RunFor(3s, attachments);
+  probe_count_ = 0;
+  RunFor(4s, attachments);
+  EXPECT_NEAR(probe_count_, 40'000, 4'000);
+
+  is_answered_ = [](uint32_t host, VmId, Relay relay) { return host != 19'000 || relay; };
+  RunFor(2500ms, attachments);
+  EXPECT_EQ(GetRelay(19'000), ShardId{1});
+}
+
 TEST_F(HostMonitorTest, FailedRelayIsReplaced) {
   is_answered_ = [](uint32_t, VmId, Relay relay) { return relay.has_value(); };
   RunFor(500ms, {MakeAttachment(0)});

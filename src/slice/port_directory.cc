@@ -1,6 +1,7 @@
 #include "slice/port_directory.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "base/mix_bits.h"
@@ -12,6 +13,8 @@ constexpr Duration kQueryInterval = 250ms;
 // Outlasts one lost query.
 constexpr Duration kReportLifetime = 600ms;
 constexpr Duration kDemandLifetime = 10s;
+constexpr size_t kMaxQueriesPerRound = 32;
+constexpr size_t kMaxPreferredCount = kMaxQueriesPerRound / 2;
 constexpr size_t kMaxTenantsPerQuery = 128;
 // A slice that answers and has a buddy counts as more than twice one that does not.
 constexpr uint64_t kReportedPortWeight = 4;
@@ -61,18 +64,54 @@ Time PortDirectory::Poll(Time now, bool is_short) {
   proto::PortQuery& query = *message.mutable_port_query();
   for (const TenantId tenant : demanding_tenants_) query.add_tenants(ToNumber(tenant));
   demanding_tenants_.clear();
-  for (Peer& peer : peers_) {
+  size_t turn_count = std::min(peers_.size(), kMaxQueriesPerRound) - UpdatePreferences(now);
+  const auto send_query = [&](Peer& peer) {
     peer.shortages.clear();
     SendOverflowMessage(context_, peer.id, message);
+  };
+  for (Peer& peer : peers_) {
+    if (peer.is_preferred) send_query(peer);
+  }
+  while (turn_count > 0) {
+    Peer& peer = peers_[++last_turn_ % peers_.size()];
+    if (peer.is_preferred) continue;
+    send_query(peer);
+    --turn_count;
   }
   return next_query_time_ = now + kQueryInterval;
 }
 
-uint64_t PortDirectory::EstimateFreePorts(Time now, const Peer& peer, const packet::FlowKey& flow) {
+bool PortDirectory::AreQueriedInTurn() const { return peers_.size() > kMaxQueriesPerRound; }
+
+// A peer stays preferred while it has half of the most free ports, so that targets are stable.
+size_t PortDirectory::UpdatePreferences(Time now) {
+  const auto count_ports = [now](const Peer& peer) -> uint64_t {
+    return now < peer.expiry_time && peer.has_buddy ? peer.free_port_count : 0;
+  };
+  uint64_t max_count = 1;
+  for (const Peer& peer : peers_) max_count = std::max(max_count, count_ports(peer));
+  const auto qualifies = [&](const Peer& peer) {
+    return AreQueriedInTurn() && 2 * count_ports(peer) >= max_count;
+  };
+  size_t count = 0;
+  for (Peer& peer : peers_) count += peer.is_preferred = peer.is_preferred && qualifies(peer);
+  for (Peer& peer : peers_) {
+    if (count == kMaxPreferredCount || peer.is_preferred || !qualifies(peer)) continue;
+    peer.is_preferred = true;
+    ++count;
+  }
+  return count;
+}
+
+uint64_t PortDirectory::EstimateFreePorts(Time now, const Peer& peer,
+                                          const packet::FlowKey& flow) const {
   if (!peer.shortages.empty() && peer.shortages.contains({flow.tenant, flow.remote})) return 0;
-  if (now >= peer.expiry_time) return 1;
+  // A report of no ports holds until the peer's next turn.
+  const size_t round_count =
+      AreQueriedInTurn() ? peers_.size() / (kMaxQueriesPerRound - kMaxPreferredCount) : 0;
+  if (now - static_cast<int>(round_count) * kQueryInterval >= peer.expiry_time) return 1;
   if (peer.free_port_count == 0 || peer.tenants_over_share.contains(flow.tenant)) return 0;
-  return peer.has_buddy ? kReportedPortWeight * peer.free_port_count : 1;
+  return peer.has_buddy && now < peer.expiry_time ? kReportedPortWeight * peer.free_port_count : 1;
 }
 
 std::optional<SliceId> PortDirectory::ChooseTarget(Time now, const packet::FlowKey& flow) const {
@@ -85,12 +124,12 @@ std::optional<SliceId> PortDirectory::ChooseTarget(Time now, const packet::FlowK
   const uint64_t pair_hash =
       MixBits(MixBits(uint64_t{flow.inside.address.value} << 32 | flow.remote.address.value) ^
               ToNumber(flow.tenant));
-  std::pair<uint64_t, SliceId> best{};
+  std::tuple<bool, uint64_t, SliceId> best{};
   for (const Peer& peer : peers_) {
-    const std::pair rank(MixBits(pair_hash ^ ToNumber(peer.id)), peer.id);
+    const std::tuple rank(peer.is_preferred, MixBits(pair_hash ^ ToNumber(peer.id)), peer.id);
     if (rank >= best && 2 * EstimateFreePorts(now, peer, flow) >= max_count) best = rank;
   }
-  return best.second;
+  return std::get<SliceId>(best);
 }
 
 }  // namespace shardnat::slice

@@ -10,7 +10,8 @@
 namespace shardnat::slice {
 
 // What a slice that is short of ports knows about the ports of the other active slices. The reports
-// are only hints: a target applies its own rules to each flow.
+// are only hints: a target applies its own rules to each flow. In a large cluster it queries a few
+// slices with many free ports in every round, and the others in turn.
 class PortDirectory {
  public:
   explicit PortDirectory(SliceContext& context) : context_(context) {}
@@ -35,6 +36,7 @@ class PortDirectory {
   struct Peer {
     SliceId id{};
     Time expiry_time = Time::min();  // Of the members that come from its last report.
+    bool is_preferred = false;       // It gets every query.
     uint32_t free_port_count = 0;
     bool has_buddy = false;
     absl::flat_hash_set<TenantId> tenants_over_share;
@@ -44,12 +46,16 @@ class PortDirectory {
 
   Peer* FindPeer(SliceId id);
   // The free ports of `peer`: 0 if it has none for `flow`, and 1 if it may be unable to tell.
-  static uint64_t EstimateFreePorts(Time now, const Peer& peer, const packet::FlowKey& flow);
+  uint64_t EstimateFreePorts(Time now, const Peer& peer, const packet::FlowKey& flow) const;
+  bool AreQueriedInTurn() const;
+  // Returns how many peers are now preferred.
+  size_t UpdatePreferences(Time now);
 
   SliceContext& context_;
   std::vector<Peer> peers_;                      // Sorted by id.
   absl::btree_set<TenantId> demanding_tenants_;  // Since the last query.
   Time demand_end_time_ = Time::min();
+  size_t last_turn_ = ToNumber(context_.id);  // Modulo their number, an index of `peers_`.
   Time next_query_time_ = Time::min();
 };
 

@@ -154,8 +154,9 @@ void NextHopMonitor::RunTick(Time now) {
            next_hop.rounds.front().probe_time <= now - settings_.max_packet_age) {
       next_hop.rounds.pop_front();
     }
-    if ((needs_witnesses && now >= GetEarliestProbeTime(id, next_hop)) || is_idle_probe_due ||
-        now >= GetProbeTime(now, id, next_hop)) {
+    if ((needs_witnesses &&
+         now >= std::max(GetEarliestProbeTime(id, next_hop), GetTurnTime(id, next_hop))) ||
+        is_idle_probe_due || now >= GetProbeTime(now, id, next_hop)) {
       EndRound(now, id, next_hop);
     }
     next_hop.has_echoed = false;
@@ -210,6 +211,13 @@ bool NextHopMonitor::DetectFailures(Time now) {
   return needs_witnesses;
 }
 
+Time NextHopMonitor::GetTurnTime(NextHopId id, const NextHop& next_hop) const {
+  const auto turn_count = static_cast<int>((next_hops_.size() - 1) / kMaxProbesPerInterval + 1);
+  if (turn_count == 1 || (next_hop.is_up && next_hop.miss_count > 0)) return Time::min();
+  return GetNextMultiple(next_hop.round_start_time, turn_count * settings_.probe_interval,
+                         id % turn_count * settings_.probe_interval);
+}
+
 Time NextHopMonitor::GetProbeTime(Time now, NextHopId id, const NextHop& next_hop) const {
   if (next_hop.IsRecovering()) return Time::min();
   // A lossy path that seems down must not have to wait for an idle probe.
@@ -218,8 +226,8 @@ Time NextHopMonitor::GetProbeTime(Time now, NextHopId id, const NextHop& next_ho
       !next_hop.is_up && next_hop.current_round - next_hop.echoed_round <= kMaxRetryCount;
   return has_just_failed || next_hop.quality.NeedsProbes(now) ||
                  HasUnconfirmedDatagrams(id, next_hop)
-             ? std::max(next_hop.round_start_time + settings_.min_round_duration,
-                        GetEarliestProbeTime(id, next_hop))
+             ? std::max({next_hop.round_start_time + settings_.min_round_duration,
+                         GetEarliestProbeTime(id, next_hop), GetTurnTime(id, next_hop)})
              : kNever;
 }
 

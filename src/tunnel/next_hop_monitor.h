@@ -47,6 +47,10 @@ class NextHopMonitor {
  public:
   using NextHopId = uint32_t;
 
+  // More next hops than this take turns, in the order of their ids. That bounds the rate of probes,
+  // and a failure is noticed up to one turn later.
+  static constexpr size_t kMaxProbesPerInterval = 16;
+
   struct Settings {
     Duration probe_interval = 1ms;  // The shortest, which applies while an echo is overdue.
     Duration min_round_duration{};  // Otherwise, while a next hop has unconfirmed datagrams.
@@ -152,8 +156,10 @@ class NextHopMonitor {
 
   void ScheduleTick(Time now);
   void RunTick(Time now);
-  // Counts the misses of overdue next hops. Returns whether all must be probed, as witnesses.
+  // Counts the misses of overdue next hops. Returns whether others must be probed, as witnesses.
   bool DetectFailures(Time now);
+  // The start of its next turn. A next hop that has missed an interval needs none.
+  Time GetTurnTime(NextHopId id, const NextHop& next_hop) const;
   Time GetProbeTime(Time now, NextHopId id, const NextHop& next_hop) const;
   void EndRound(Time now, NextHopId id, NextHop& next_hop);
   // A CPU can still add to a round that has just ended.

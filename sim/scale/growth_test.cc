@@ -1,0 +1,119 @@
+// Counts the messages that once grew faster than the load.
+
+#include <gtest/gtest.h>
+
+#include "sim/frames.h"
+#include "sim/simulation.h"
+#include "tunnel/datagram.h"
+
+namespace shardnat::sim {
+namespace {
+
+// Returns how many datagrams match `selector` while `run` runs.
+int CountDatagrams(Simulation& simulation, Selector selector, const std::function<void()>& run) {
+  int count = 0;
+  selector.channel = Channel::kDatagram;
+  selector.filter = [&count, filter = selector.filter](const Message& message) {
+    count += filter(message);
+    return false;
+  };
+  const Network::RuleId rule = simulation.network().ImpairMessages(selector, {});
+  run();
+  simulation.network().RemoveRule(rule);
+  return count;
+}
+
+bool IsProbe(const Message& message) {
+  const auto hop = tunnel::ReadHeader<tunnel::HopHeader>(message.datagram);
+  return hop && hop->type == tunnel::Type::kProbe;
+}
+
+class BusyShardsTest : public testing::Test {
+ protected:
+  static constexpr int kShardCount = 63;
+
+  BusyShardsTest() {
+    for (uint16_t slice = 0; slice < kShardCount; ++slice) {
+      const Flow& flow = sim_.ConnectFlow(sim_.PlaceOnSlice({sim_.GetVm()}, SliceId{slice}));
+      for (const Side side : {Side::kVm, Side::kServer}) EXPECT_TRUE(sim_.ProbeFlow(flow, side));
+    }
+  }
+
+  void SendReplies(Duration duration) {
+    for (const Time end = sim_.now() + duration; sim_.now() < end; sim_.RunFor(500us)) {
+      for (const Flow& flow : sim_.traffic().flows())
+        sim_.traffic().SendPacket(flow, Side::kServer);
+    }
+  }
+  // Returns the busier router's rate.
+  int CountProbesPerSecond() {
+    int count = 0;
+    for (const int router : {0, 1}) {
+      count =
+          std::max(count, CountDatagrams(sim_, {.from = {Node::Router(router)}, .filter = IsProbe},
+                                         [this] { SendReplies(100ms); }));
+    }
+    return 10 * count;
+  }
+
+  Simulation sim_{{.shard_count = kShardCount, .bucket_count = 1009}};
+};
+
+TEST_F(BusyShardsTest, RouterSendsAtMostSixteenThousandProbesASecond) {
+  const int rate = CountProbesPerSecond();
+  EXPECT_GT(rate, 4'000);
+  EXPECT_LT(rate, 17'000);
+}
+
+TEST_F(BusyShardsTest, LateEchoesDoNotRaiseTheRateMuch) {
+  sim_.network().ImpairMessages({.from = {Node::Shard(0)}, .to = {kAllRouters}}, {.jitter = 4ms});
+  EXPECT_LT(CountProbesPerSecond(), 19'000);
+}
+
+TEST_F(BusyShardsTest, LossOfAShardStallsItsFlowsForTenMillisecondsAtMost) {
+  for (const int shard : {3, 20, 41, 58}) {
+    SendReplies(21ms);
+    sim_.cluster().CrashNode(Node::Shard(shard));
+  }
+  SendReplies(20ms);
+  sim_.RunFor(10ms);
+  Duration max_delay{};
+  for (const SentPacket& packet : sim_.traffic().packets()) {
+    ASSERT_NE(packet.delivery_time, kNever);
+    max_delay = std::max(max_delay, packet.delivery_time - packet.send_time);
+  }
+  EXPECT_LE(max_delay, 10ms) << ToMilliseconds(max_delay);
+}
+
+bool IsReferralMessage(const Message& message) {
+  return std::ranges::any_of(ParseFrames(message.datagram), [](const Frame& frame) {
+    return frame.type == FrameType::kSliceMessage &&
+           LoadUnaligned<tunnel::TopicHeader>(frame.body.data()).topic == tunnel::Topic::kReferral;
+  });
+}
+
+TEST(PortQueryTest, SliceWithoutPortsQueriesFewSlicesAndStillFindsPorts) {
+  constexpr int kPortCount = 16;
+  Options options{.shard_count = 16, .slices_per_shard = 8, .bucket_count = 1009};
+  SetPortCount(options, kPortCount);
+  Simulation simulation(options);
+  const FlowSpec spec = simulation.PlaceOnSlice({simulation.GetVm()}, SliceId{0});
+  const auto connect_flows = [&](int count) {
+    for (int index = 0; index < count; ++index) {
+      ASSERT_TRUE(simulation.ConnectFlow(spec).is_established) << index;
+      simulation.RunFor(2ms);
+    }
+  };
+  connect_flows(kPortCount + 1);
+  // Four rounds, and a list of the one referral.
+  const int query_count =
+      CountDatagrams(simulation, {.from = {Node::Shard(0)}, .filter = IsReferralMessage},
+                     [&] { simulation.RunFor(1s); });
+  EXPECT_GT(query_count, 0);
+  EXPECT_LT(query_count, 5 * 32);
+  connect_flows(100 * kPortCount * 3 / 4);
+  EXPECT_TRUE(simulation.violations().empty());
+}
+
+}  // namespace
+}  // namespace shardnat::sim
