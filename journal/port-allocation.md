@@ -14,8 +14,7 @@ and a change of state at most two swaps. Entries are stored XOR their own positi
 is a valid pool and a new table costs nothing.
 
 Restricted ports are sampled only when the tenant may take no unrestricted port. With 32 probes for each
-address a refusal cost 9 us, which a flood pays for every SYN. With 8 it costs 2.4 us. The price is
-that a tenant over its share can be refused although a few eligible ports exist.
+address a refusal cost 9 us, which a flood pays for every SYN. With 8 it costs 2.4 us.
 
 Taking the first eligible sample was a mistake. The peak workload once reused a port 1.3 s after its
 quarantine, and the checker counted an early reuse: the previous flow had lost its last SYN in a
@@ -35,7 +34,16 @@ and others 1,000/s to distinct servers.
 | A scan that resumes from a cursor for each server | 4.6 | 728,067 | 147,273 | 2,040 |
 
 With full scans, 1,500 refused SYNs/s would saturate a worker. The cursor is cheap, but misses a port whose older release expires behind it.
-It admitted 0.4% more of the flood, helped no other tenant, and made the early reuse described above 37% more frequent. Both were dropped, and the test is still expected to fail.
+It admitted 0.4% more of the flood, helped no other tenant, and made the early reuse described above 37% more frequent. Both were dropped.
+
+### The exact search
+
+A refusal while a port is eligible is a wrong answer, however rare. Samples fail only for a server that has used most of an address's ports, and a port
+serves at most five servers in 65 s, so an address has few such servers. `ServedPorts` keeps a bitmap of the used ports for each of the last eight,
+and each release and each expiry updates it. The search is then an AND of two bitmaps.
+
+On a full /30 and a busy machine, the first refusal took 1.4 ms, to build the bitmaps from the queue, and each later one 9.4 us. The prototypes' cost
+remains: the last eligible ports are mostly those whose quarantine has just ended. The preference for older ones still applies to the samples.
 
 ## Departure from the starting design: a second threshold
 

@@ -7,7 +7,8 @@
 namespace shardnat::nat {
 namespace {
 
-// Up to this many restricted ports of an address are searched exhaustively, and more are sampled.
+// Up to this many restricted ports of an address are searched exhaustively, and more are sampled
+// first.
 constexpr uint32_t kMaxExhaustiveSearchSize = 32;
 constexpr uint32_t kSampleSize = 8;
 constexpr uint32_t kMaxProbesPerChoice = 128;
@@ -44,6 +45,7 @@ PortAllocator::PortAllocator(Arena& arena, const Settings& settings, const PortS
       hasher_(random),
       pool_(arena, ports),
       queue_(arena, GetPlannedPortCount(ports)),
+      served_ports_(ports.GetPortsPerAddress()),
       released_port_mask_(
           std::min(std::bit_ceil(GetPlannedPortCount(ports)), kMaxReleasedPortCount) - 1),
       released_ports_(arena.AllocateRandomAccessArray<ReleasedPort>(released_port_mask_ + 1)) {
@@ -135,6 +137,7 @@ PortAllocator::Choice PortAllocator::ChoosePort(const packet::FlowKey& flow, VmI
   if (!is_within_share) return {.refusal = PortRefusal::kFairShare};
 
   uint32_t probe_budget = kMaxProbesPerChoice;
+  uint32_t restricted_count = 0;
   for (uint32_t step = 0; step < address_count; ++step) {
     const uint32_t address_index = addresses[(first_position + step) % address_count];
     // A second threshold reserves unrestricted ports on every address. Otherwise a tenant that
@@ -148,6 +151,11 @@ PortAllocator::Choice PortAllocator::ChoosePort(const packet::FlowKey& flow, VmI
     if (const auto port = FindRestrictedPort(address_index, flow.remote, probe_budget, random)) {
       return {*port};
     }
+    restricted_count += pool_.GetCount(PortState::kRestricted, address_index);
+  }
+  if (restricted_count > kMaxProbesPerChoice - probe_budget) {
+    const auto port = SearchAllRestrictedPorts(addresses, first_position, flow.remote, random);
+    if (port) return {*port};
   }
   const bool is_exhausted = is_dedicated || pool_.GetEnabledCount(PortState::kUnrestricted) == 0;
   return {.refusal = is_exhausted ? PortRefusal::kExhausted : PortRefusal::kFairShare};
@@ -194,6 +202,18 @@ std::optional<PortIndex> PortAllocator::FindRestrictedPort(uint32_t address_inde
   return oldest->port;
 }
 
+std::optional<PortIndex> PortAllocator::SearchAllRestrictedPorts(
+    std::span<const uint32_t> addresses, uint32_t first_position, Endpoint remote,
+    Random& random) const {
+  served_ports_.LoadBitmaps(queue_, remote, addresses);
+  for (uint32_t step = 0; step < addresses.size(); ++step) {
+    const uint32_t index = addresses[(first_position + step) % addresses.size()];
+    const auto port = pool_.FindRestrictedPort(index, served_ports_.GetBitmap(index), random);
+    if (port) return port;
+  }
+  return std::nullopt;
+}
+
 void PortAllocator::BindPort(PortIndex port, TenantId tenant) {
   SHARDNAT_CHECK(pool_.GetState(port) != PortState::kBound);
   ChangeState(port, GetLastTenant(port), tenant, PortState::kBound);
@@ -202,7 +222,9 @@ void PortAllocator::BindPort(PortIndex port, TenantId tenant) {
 void PortAllocator::ReleasePort(Tick now, PortIndex port, const packet::FlowKey& flow, VmId vm) {
   ChangeState(port, flow.tenant, flow.tenant, PortState::kQuarantined);
   const uint64_t fingerprint = GetFingerprint(flow, vm);
-  queue_.PushNewest({port, flow.tenant, flow.remote, now}, fingerprint);
+  const PortRelease release{port, flow.tenant, flow.remote, now};
+  queue_.PushNewest(release, fingerprint);
+  served_ports_.HandleChange(queue_, release);
   released_ports_[fingerprint & released_port_mask_] = {port,
                                                         static_cast<uint32_t>(fingerprint >> 32)};
 }
@@ -211,12 +233,14 @@ void PortAllocator::AddNewestRelease(const PortRelease& release) {
   SHARDNAT_CHECK(pool_.GetState(release.port) != PortState::kBound);
   ChangeState(release.port, GetLastTenant(release.port), release.tenant, PortState::kQuarantined);
   queue_.PushNewest(release, /*flow_fingerprint=*/0);
+  served_ports_.HandleChange(queue_, release);
 }
 
 void PortAllocator::AddOldestRelease(const PortRelease& release) {
   if (queue_.HasServed(release.port, release.remote)) return;
   const bool has_newer_quarantine_ended = first_quarantined_ > queue_.GetBegin();
   queue_.PushOldest(release);
+  served_ports_.HandleChange(queue_, release);
   if (!has_newer_quarantine_ended) first_quarantined_ = queue_.GetBegin();
   if (pool_.GetState(release.port) == PortState::kUnrestricted) {
     ChangeState(release.port, release.tenant, release.tenant,
@@ -231,7 +255,11 @@ void PortAllocator::EndDueQuarantines(Tick now) {
   const QuarantineQueue::Position first_restricted =
       EndQuarantines(now, queue_.GetBegin(), first_quarantined_, same_remote_quarantine_,
                      PortState::kUnrestricted);
-  while (queue_.GetBegin() < first_restricted) queue_.PopOldest();
+  while (queue_.GetBegin() < first_restricted) {
+    const PortRelease release = queue_.GetEntry(queue_.GetBegin()).release;
+    queue_.PopOldest();
+    served_ports_.HandleChange(queue_, release);
+  }
 }
 
 QuarantineQueue::Position PortAllocator::EndQuarantines(Tick now, QuarantineQueue::Position begin,

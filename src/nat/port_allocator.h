@@ -11,6 +11,7 @@
 #include "nat/flow_hasher.h"
 #include "nat/port_pool.h"
 #include "nat/quarantine_queue.h"
+#include "nat/served_ports.h"
 #include "nat/settings.h"
 #include "packet/flow_key.h"
 
@@ -144,6 +145,10 @@ class PortAllocator {
   std::optional<PortIndex> FindOwnPort(const packet::FlowKey& flow, VmId vm) const;
   std::optional<PortIndex> FindRestrictedPort(uint32_t address_index, Endpoint remote,
                                               uint32_t& probe_budget, Random& random) const;
+  // Examines every restricted port of `addresses`, from the one at `first_position` on.
+  std::optional<PortIndex> SearchAllRestrictedPorts(std::span<const uint32_t> addresses,
+                                                    uint32_t first_position, Endpoint remote,
+                                                    Random& random) const;
   // Sets the state of `port`, and moves it from the usage of `old_tenant` to that of `new_tenant`.
   void ChangeState(PortIndex port, TenantId old_tenant, TenantId new_tenant, PortState state);
   void AdjustUsage(TenantId tenant, PortState state, int change);
@@ -164,6 +169,7 @@ class PortAllocator {
   FlowHasher hasher_;
   PortPool pool_;
   QuarantineQueue queue_;
+  mutable ServedPorts served_ports_;
   // The entries before this position are past `quarantine_`.
   QuarantineQueue::Position first_quarantined_ = 0;
   // A direct-mapped cache from a flow's fingerprint to the port that it released.

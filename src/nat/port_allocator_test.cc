@@ -1,7 +1,6 @@
 #include "nat/port_allocator.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <map>
@@ -134,7 +133,6 @@ TEST(PortAllocatorTest, QuarantinesTowardsEveryRemoteServed) {
   EXPECT_TRUE(ports.AllocatePort(MakeExampleFlow(4)));
 }
 
-// A known issue: among many restricted ports, the allocator examines only a sample.
 TEST(PortAllocatorTest, FindsTheOnlyPortThatHasNotServedTheRemote) {
   constexpr int kPortCount = 1000;
   TimedAllocator ports({.last_port = 1024 + kPortCount - 1});
@@ -143,8 +141,36 @@ TEST(PortAllocatorTest, FindsTheOnlyPortThatHasNotServedTheRemote) {
   }
   ASSERT_TRUE(ports.AllocateAndRelease(MakeExampleFlow(1, kPortCount, kSecondServer)));
   ports.AdvanceTime(16s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(ports.AllocatePort(MakeExampleFlow(1, kPortCount + 1))),
-                          "AllocatePort");
+  EXPECT_TRUE(ports.AllocatePort(MakeExampleFlow(1, kPortCount + 1)));
+  EXPECT_FALSE(ports.AllocatePort(MakeExampleFlow(1, kPortCount + 2)));
+}
+
+// One server gets most flows, so the ports that it can use are rare, and change all the time.
+TEST(PortAllocatorTest, RefusesExactlyIfNoPortIsEligible) {
+  constexpr PortIndex kPortCount = 500;
+  TimedAllocator ports({.last_port = 1024 + kPortCount - 1});
+  const QuarantineQueue& queue = ports.allocator.GetQuarantineQueue();
+  Random random(1);
+  int refusal_count = 0;
+  for (int tenant = 1; tenant <= 6000; ++tenant) {
+    const packet::FlowKey flow = random.DrawBelow(8) == 0
+                                     ? MakeExampleFlow(1, tenant, kSecondServer)
+                                     : MakeExampleFlow(1, tenant);
+    std::set<PortIndex> eligible_ports;
+    for (PortIndex port = 0; port < kPortCount; ++port) {
+      const QuarantineQueue::Entry* latest = queue.FindLatest(port);
+      if (latest == nullptr || (GetDeadlineTick(latest->release.release_tick, 15s) <= ports.now &&
+                                !queue.HasServed(port, flow.remote))) {
+        eligible_ports.insert(port);
+      }
+    }
+    const std::optional<PortIndex> port = ports.AllocatePort(flow);
+    ASSERT_TRUE(port ? eligible_ports.contains(*port) : eligible_ports.empty()) << tenant;
+    if (port) ports.allocator.ReleasePort(ports.now, *port, flow, kVm);
+    refusal_count += !port;
+    if (tenant % 2 == 0) ports.AdvanceTime(kTickDuration);
+  }
+  EXPECT_GT(refusal_count, 1000);
 }
 
 TEST(PortUsageTest, RestrictedPortsCountAsUsed) {

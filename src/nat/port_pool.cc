@@ -126,6 +126,21 @@ PortIndex PortPool::DrawUnrestrictedPort(uint32_t address_index, Random& random)
   return oldest_port;
 }
 
+std::optional<PortIndex> PortPool::FindRestrictedPort(uint32_t address_index,
+                                                      std::span<const uint64_t> excluded_ports,
+                                                      Random& random) const {
+  const std::span<const Block> blocks = addresses_[address_index].blocks;
+  uint32_t index = random.DrawBelow(blocks.size());
+  for (size_t step = 0; step < blocks.size(); ++step) {
+    if (const uint64_t ports =
+            blocks[index].GetPortsInState(PortState::kRestricted) & ~excluded_ports[index]) {
+      return GetPort({address_index, index * kPortsPerBlock}) + std::countr_zero(ports);
+    }
+    if (++index == blocks.size()) index = 0;
+  }
+  return std::nullopt;
+}
+
 bool PortPool::IsLongUnrestricted(PortIndex port) const {
   const Location location = LocatePort(port);
   const Block& block = GetBlock(location);

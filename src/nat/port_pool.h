@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "base/prefetch.h"
@@ -55,6 +56,10 @@ class PortPool {
   // The same for kUnrestricted, but it avoids those that became unrestricted last: endpoints whose
   // last packets were lost consider a flow live for longer.
   PortIndex DrawUnrestrictedPort(uint32_t address_index, Random& random) const;
+  // Returns a restricted port of the address whose bit in `excluded_ports` is 0, if there is one.
+  std::optional<PortIndex> FindRestrictedPort(uint32_t address_index,
+                                              std::span<const uint64_t> excluded_ports,
+                                              Random& random) const;
   // Whether `port` is one that DrawUnrestrictedPort() prefers.
   bool IsLongUnrestricted(PortIndex port) const;
 
