@@ -22,6 +22,7 @@ from .peak_faults import measure_workload
 from .shardnat_gateway import ClusterOptions
 from .streams import measure_local_cluster_streams, measure_peer_streams
 from .testbed import BenchmarkError
+from .worker_rate import list_worker_cases
 
 Row = dict[str, Any]
 
@@ -31,8 +32,9 @@ FAILURE_METRICS = ("failed_checks", "invalid_reasons")
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         prog="scripts/bench", description="Runs the benchmarks of docs/performance.md.")
-    parser.add_argument("suite", choices=["peer", "scaling", "overhead", "streams", "failover",
-                                          "buddies", "overload", "flood", "memory", "accounting"])
+    parser.add_argument("suite", choices=["peer", "scaling", "workers", "overhead", "streams",
+                                          "failover", "buddies", "overload", "flood", "memory",
+                                          "accounting"])
     parser.add_argument("--json", action="store_true", help="print JSON instead of a table")
     parser.add_argument("--case", action="append", help="run only this case of the suite")
     parser.add_argument("--runs", type=int, choices=range(1, 21), default=3, metavar="1..20",
@@ -91,7 +93,7 @@ def run_suite(arguments: argparse.Namespace) -> list[Row]:
     options = ClusterOptions(shard_count=arguments.shards, has_flow_log=not arguments.no_flow_log,
                              settings=arguments.set)
     case_lists = {"peer": list_peer_cases, "scaling": list_scaling_cases,
-                  "overhead": list_overhead_cases}
+                  "workers": list_worker_cases, "overhead": list_overhead_cases}
     if arguments.suite in case_lists:
         return run_cases(case_lists[arguments.suite](options), arguments.case, arguments.runs)
     sides_by_suite: dict[str, dict[str, Callable[[], Figures]]] = {

@@ -11,6 +11,7 @@ from .cpus import UNMEASURED_POLL_INTERVAL_US, steer_receive
 from .testbed import (BINARY_DIRECTORY, BenchmarkError, Namespace, Testbed, connect_namespaces)
 
 HOST_COUNT = 2000
+TENANT_COUNT = 340  # As in bench/generator/population.h.
 LANE_COUNT = 8
 OPEN_RATE = 40_000
 MAX_OPEN_TRIAL_COUNT = 40

@@ -23,6 +23,7 @@ ETCD_URL = f"http://{SWITCH_ADDRESS}:2379"
 @dataclass(frozen=True)
 class ClusterOptions:
     shard_count: int = 2
+    worker_count: int = 1
     queue_count: int = 1
     lane_count: int = LANE_COUNT
     shards_share_cpus: bool = False
@@ -80,7 +81,8 @@ class Cluster:
         prefixes = addresses.PUBLIC_PREFIX.subnets(new_prefix=self._options.prefix_length)
         for name in self.shard_names:
             settings = [f"listen={self.addresses[name]}:{PORT}", f"prefix={next(prefixes)}",
-                        f"etcd.endpoints={ETCD_URL}", f"failure_domain={name}"]
+                        f"etcd.endpoints={ETCD_URL}", f"failure_domain={name}",
+                        f"workers={self._options.worker_count}"]
             if self._options.has_flow_log:
                 settings.append(f"flow_log.directory={directory / name}")
             self._start_node(name, settings)

@@ -41,6 +41,26 @@ def _add_slice_routes(cluster: Cluster, generator: Generator) -> None:
     generator.add_routes({str(TUNNEL_PREFIX): cluster.shard_names[0]})
 
 
+def start_traffic(testbed: Testbed, cluster: Cluster, lane_cpus: list[int],
+                  flow_count: int) -> Generator:
+    """Starts the nodes and the generator, and establishes the long-lived flows."""
+    generator = Generator(testbed, cluster.switch, lane_cpus, flow_count, cluster.fabric_settings)
+    generator.add_routes({f"{address}/32": name for name, address in cluster.addresses.items()})
+    cluster.start_nodes()
+    if ROUTER in cluster.nodes:
+        generator.add_routes({str(addresses.PUBLIC_PREFIX): ROUTER})
+    else:
+        _add_slice_routes(cluster, generator)
+    for name, node in cluster.nodes.items():
+        # Unlike a NIC's interrupt moderation, a veth's makes GRO hold the replication log's
+        # datagrams for a timer tick. Linux 6.1 refuses this change.
+        with contextlib.suppress(BenchmarkError):
+            if "xdp" in node.run("ip", "link", "show", name):
+                node.run("ethtool", "-K", name, "gro", "off")
+    generator.open_flows()
+    return generator
+
+
 def start_tier_rig(testbed: Testbed, options: ClusterOptions, flow_count: int) -> Rig:
     """Each receive queue has a measured CPU. All workers share one more, as do all other threads.
 
@@ -53,21 +73,7 @@ def start_tier_rig(testbed: Testbed, options: ClusterOptions, flow_count: int) -
         queue_cpus = _steer_shared_queues(cluster, allocator, options.queue_count)
     else:
         queue_cpus = _steer_single_queues(cluster, allocator)
-    generator = Generator(testbed, cluster.switch, allocator.take_cpus(options.lane_count),
-                          flow_count, cluster.fabric_settings)
-    generator.add_routes({f"{address}/32": name for name, address in cluster.addresses.items()})
-    cluster.start_nodes()
-    if options.has_router:
-        generator.add_routes({str(addresses.PUBLIC_PREFIX): ROUTER})
-    else:
-        _add_slice_routes(cluster, generator)
-    for name, node in cluster.nodes.items():
-        # Unlike a NIC's interrupt moderation, a veth's makes GRO hold the replication log's
-        # datagrams for a timer tick. Linux 6.1 refuses this change.
-        with contextlib.suppress(BenchmarkError):
-            if "xdp" in node.run("ip", "link", "show", name):
-                node.run("ethtool", "-K", name, "gro", "off")
-    generator.open_flows()
+    generator = start_traffic(testbed, cluster, allocator.take_cpus(options.lane_count), flow_count)
     for name in cluster.nodes:
         pin_node(testbed.processes[name].pid, *process_cpus)
     return Rig(generator, process_cpus + queue_cpus)

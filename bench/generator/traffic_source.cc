@@ -119,8 +119,9 @@ void TrafficSource::SendProbe(Time now, const FlowState& state, Step step, size_
 }
 
 void TrafficSource::ReceivePacket(Time now, Ipv4Address vm_address, Bytes packet) {
-  // It is not counted as received, so data that arrives only in this form counts as lost.
-  if (side_ != Side::kInside && IsBareAck(packet, kPublicPrefix)) return;
+  // A copy without its payload, or a host agent's probe of a socket. It is not counted as received,
+  // so data that arrives only in this form counts as lost.
+  if (IsBareAck(packet, side_ == Side::kInside ? kServerPrefix : kPublicPrefix)) return;
   const std::optional<Probe> probe = ParseProbe(packet, now);
   if (!probe) return CountWrongPacket(packet);
   const bool is_long = probe->flow_id < long_flow_count_;

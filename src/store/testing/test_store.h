@@ -20,10 +20,13 @@ class TestStore {
   const ClusterState& state() const { return *state_; }
   const MemoryStore& store() const { return store_; }
 
-  Outcome Execute(const absl::StatusOr<Transaction>& transaction) {
-    const Outcome outcome = store_.Execute(transaction.value()).outcome;
+  TransactionResult ExecuteTransaction(const Transaction& transaction) {
+    TransactionResult result = store_.Execute(transaction);
     state_ = builder_.ApplyChanges(store_.revision(), store_.ListChanges(state_->revision));
-    return outcome;
+    return result;
+  }
+  Outcome Execute(const absl::StatusOr<Transaction>& transaction) {
+    return ExecuteTransaction(transaction.value()).outcome;
   }
 
   void Apply(const absl::StatusOr<Transaction>& transaction) {
