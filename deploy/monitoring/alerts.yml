@@ -53,6 +53,13 @@ groups:
         annotations:
           summary: "Slice {{ $labels.slice }} has one copy of its sessions and refuses new flows."
 
+      - alert: ShardnatShardOverloaded
+        expr: sum by (node) (rate(shardnat_refused_packets_total{reason="overload"}[2m])) > 0
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} gets more new flows than its workers can open."
+
       - alert: ShardnatEtcdUnreachable
         expr: max by (node) (shardnat_shard_etcd_reachable) == 0
         for: 30s

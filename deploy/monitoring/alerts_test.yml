@@ -117,6 +117,22 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: shardnat_refused_packets_total{node="shard-0",reason="overload"}
+        values: 0x4 100+100x20
+      # One burst is no lasting overload.
+      - series: shardnat_refused_packets_total{node="shard-1",reason="overload"}
+        values: 0x4 100x20
+    alert_rule_test:
+      - {alertname: ShardnatShardOverloaded, eval_time: 7m, exp_alerts: []}
+      - alertname: ShardnatShardOverloaded
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: critical, node: shard-0}
+            exp_annotations:
+              summary: shard-0 gets more new flows than its workers can open.
+
+  - interval: 1m
+    input_series:
       - {series: 'shardnat_map_version{node="shard-0"}', values: 1x9 2x20}
       - {series: 'shardnat_map_version{node="host-0"}', values: 1x30}
       - {series: 'shardnat_attached_vms{node="host-0"}', values: 3x30}
