@@ -2,7 +2,8 @@
 """Measures attaches through the API of a local cluster, to mock hosts of which some are silent.
 
 etcd, the shards and the API are real, and both of the API's hops use TLS. A mock host accepts each
-attachment at once, so the times omit a real host's work. Run it as root.
+attachment at once, so the times omit a real host's work. It then crashes a shard, alternately
+without and during the attaches, and times the takeover. Run it as root.
 """
 
 import argparse
@@ -26,6 +27,7 @@ from pathlib import Path
 
 from harness.api import Api, create_certificate
 from harness.cluster import SMALL_TABLE_SETTINGS, Cluster, Json
+from harness.traffic import Traffic
 from harness.waiting import wait_until
 
 FIRST_HOST, FIRST_PORT, FIRST_VM = 100, 20_000, 100_000
@@ -108,6 +110,47 @@ def measure_attaches(api: Api, options: argparse.Namespace, live_count: int) -> 
                                   for node, pid in pids.items()}}
 
 
+def measure_takeover(cluster: Cluster, traffic: Traffic) -> Json:
+    """A new flow of a lost slice awaits the takeover. A lost SYN instead costs TCP's 1 s."""
+    with ThreadPoolExecutor() as pool:
+        crash = pool.submit(cluster.crash_node, "shard-1")
+        end_time = float("inf")
+        while time.monotonic() < end_time:
+            traffic.open_flows(1, protocols=["tcp"], wait=False)
+            time.sleep(0.002)
+            if crash.done():
+                end_time = min(end_time, time.monotonic() + 0.5)
+    traffic.wait_until_established(traffic.flows)
+    times_ms = [1000 * (flow.connect_time_s or 0) for flow in traffic.flows]
+    traffic.close_flows(traffic.flows)
+    return {"longest_connect_ms": max(time_ms for time_ms in times_ms if time_ms < 1000),
+            "lost_syn_count": sum(time_ms >= 1000 for time_ms in times_ms)}
+
+
+def has_failed_back(cluster: Cluster) -> bool:
+    """The silent hosts keep the cluster from being healthy."""
+    return all(entry["protected"] and entry["owner"] == entry["native_shard"]
+               for entry in cluster.get_status()["slices"])
+
+
+def measure_takeovers(api: Api, options: argparse.Namespace, live_count: int) -> None:
+    cluster, traffic = api.cluster, Traffic(api.cluster)
+    for is_loaded in (False, True) * options.takeovers:
+        attacher = multiprocessing.Process(target=lambda: print(
+            json.dumps(measure_attaches(api, options, live_count)), flush=True))
+        if is_loaded:
+            attacher.start()
+            options.vms += options.rate * options.seconds
+        time.sleep(5)
+        takeover = measure_takeover(cluster, traffic)
+        print(json.dumps({"during_attaches": is_loaded} | takeover), flush=True)
+        if is_loaded:
+            attacher.join()
+        cluster.start_node("shard-1")
+        wait_until(lambda: has_failed_back(cluster), "shard-1 owns its slices", 120)
+    traffic.stop()
+
+
 def run_measurement(cluster: Cluster, options: argparse.Namespace) -> None:
     api = Api(cluster)
     certificate, key = create_certificate(api.directory, MOCK_ADDRESS,
@@ -139,19 +182,20 @@ def run_measurement(cluster: Cluster, options: argparse.Namespace) -> None:
     for _ in range(options.runs):
         print(json.dumps(measure_attaches(api, options, live_count)), flush=True)
         options.vms += options.rate * options.seconds
+    measure_takeovers(api, options, live_count)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     for name, default in (("hosts", 2000), ("vms", 40_000), ("rate", 100), ("seconds", 20),
-                          ("runs", 3)):
+                          ("runs", 3), ("takeovers", 3)):
         parser.add_argument(f"--{name}", type=int, default=default)
     options = parser.parse_args()
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     with tempfile.TemporaryDirectory() as directory:
         cluster = Cluster(Path(directory))
         try:
-            cluster.start(SMALL_TABLE_SETTINGS, shards=2, hosts=1, tenants=1)
+            cluster.start(SMALL_TABLE_SETTINGS, shards=3, hosts=1, tenants=1)
             run_measurement(cluster, options)
         finally:
             cluster.stop()
