@@ -63,15 +63,17 @@ class Client:
 
 
 async def _connect_channel(channel: Channel, server_address: str) -> bool:
+    is_tcp = FLOW_KINDS[channel.flow.kind].protocol == "tcp"
     try:
         async with asyncio.timeout(_CONNECT_TIMEOUT_S):
             await asyncio.get_running_loop().sock_connect(channel.connection,
                                                           (server_address, SERVER_PORT))
     except OSError as error:
         channel.record_event(errno.errorcode[error.errno or errno.ETIMEDOUT])
-        _record_syn_retransmissions(channel)
+        if is_tcp:
+            _record_syn_retransmissions(channel)
         return False
-    if FLOW_KINDS[channel.flow.kind].protocol == "tcp":
+    if is_tcp:
         has_retried = _record_syn_retransmissions(channel) > 0
         channel.record_event("connected_after_retry" if has_retried else "connected")
     return True
