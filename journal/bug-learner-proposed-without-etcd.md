@@ -42,4 +42,14 @@ Neither of the last two would let the pair admit flows.
 **Wrong guess.** They seemed to need a new protocol version. A 0.5.0 shard ignores bytes after an `Ack` or a `CommitNotice`, so L could declare its consent there, and O could fall back without it.
 The obstacle is the trade: a stall that needs an outage of etcd, and ends with it, for a broken guarantee while etcd works.
 
-`UnansweredProposalTest.PairOutlivesTheLearnerIfTheProposalIsLost` is expected to fail.
+## The record names the outgoing buddy
+
+The second option was built after all, but only for the replacement of a buddy that works. Its objection was a stall when O crashes and B has failed, which is the usual state in the
+other kind of replacement. In a planned one, it takes the loss of both O and B, and a moment earlier that would have lost the sessions.
+
+The proposal names B as `outgoing_buddy`. O then renews its lease with B alone. L takes over, and any shard resets the slice, only once O has offered the new record, B has reported that it knows it,
+or either has restarted. L asks B while it waits for its witnesses, so a takeover is no slower. The field is in the record and not in the offer, because a reset must honor it after L's restart.
+The model has no violation (6.1M states with four shards), and one without `WAIT_FOR_DISMISSAL`.
+
+**The price.** If O and B both die between the write and O's next message, the slice stalls until one of them restarts, where L used to take over. The pair still admits no flow without L.
+A pair whose buddy was silent at the proposal and has returned still depends on L.

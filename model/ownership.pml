@@ -38,7 +38,8 @@
 #define KEEP_UNACKED_CREATE     9  /* ...including sessions with an unacked Create... */
 #define KEEP_UNACKED_DELETE     10 /* ...or an unacked Delete. */
 #define TRANSLATE_NEEDS_LEASE   11
-#define LEASE_NEEDS_LEARNER     12 /* A lease needs the same acks as a commit. */
+#define LEASE_NEEDS_LEARNER     12 /* A lease needs the same acks as a commit, unless the proposal names
+                                    * the outgoing buddy. */
 #define RESET_NEEDS_PROOF       13 /* Reset only when both replicas are known to be gone. */
 #define BUDDY_WAITS_FOR_COMMIT  14 /* A buddy translates only what it knows to be committed. */
 #define GRANT_IN_LOG_ORDER      15 /* A buddy's lease starts once it has the log up to the grant... */
@@ -49,6 +50,8 @@
 #define STOP_GRANTING           20 /* which stops renewing that buddy's lease... */
 #define REVOKE_DELETES          21 /* ...and revokes the uncommitted Deletes. */
 #define SNAPSHOT_ENDS_LEASE     22 /* A learner does not use the lease of an earlier role. */
+#define WAIT_FOR_DISMISSAL      23 /* A new buddy takes over only once its predecessor or the owner
+                                    * knows of the replacement, if the record names that buddy. */
 
 #ifndef OMITTED_RULE
 #define OMITTED_RULE 0
@@ -70,7 +73,7 @@
 /* APPLIED: a follower has the Create, and has not learned of its commit. */
 mtype = { FREE, CREATING, APPLIED, ACTIVE, DELETING, UNCONFIRMED, QUARANTINED };
 
-typedef Record { byte revision; byte epoch = 1; byte owner = 0; byte buddy = 1 };
+typedef Record { byte revision; byte epoch = 1; byte owner = 0; byte buddy = 1; byte outgoing = NOBODY };
 
 typedef Shard {
   Record view;           /* The slice record as this shard last read it. */
@@ -86,11 +89,14 @@ typedef Shard {
   byte acks;             /* As owner: the set of shards that have acked the whole log. */
   byte learner = NOBODY;
   bool preparing;        /* As owner: the buddy counts as replaced. It precedes `replacing`. */
-  bool replacing         /* As owner: replace_buddy is sent, and its outcome is unknown. */
+  bool replacing;        /* As owner: replace_buddy is sent, and its outcome is unknown. */
+  bool names_outgoing;   /* As owner: that proposal names the outgoing buddy. */
+  byte dismissal         /* The revision at which this shard has learned of its replacement. */
 };
 
 Record record;                /* In etcd. */
 byte proposed_buddy = NOBODY; /* A replace_buddy in flight that is based on the current revision. */
+byte proposed_outgoing = NOBODY;
 Shard shard[SHARD_COUNT];
 
 /* History, for the invariants only. */
@@ -154,7 +160,9 @@ inline renew_leases() {
     if
     :: IS_OWNER(i) && shard[i].view.epoch == record.epoch -> set_lease(i, true) /* Read of etcd. */
     :: IS_OWNER(i) && FOLLOWS(shard[i].view.buddy, i) &&
-       (!shard[i].replacing || FOLLOWS(shard[i].learner, i) || !RULE(LEASE_NEEDS_LEARNER)) ->
+       (!shard[i].replacing || FOLLOWS(shard[i].learner, i) || !RULE(LEASE_NEEDS_LEARNER) ||
+        (shard[i].names_outgoing &&
+         shard[shard[i].view.buddy].dismissal <= shard[i].view.revision)) ->
        set_lease(i, true)
     :: else
     fi
@@ -288,7 +296,18 @@ inline replicate(s, f) {
 
 /* ---- The slice record ---- */
 
-inline write_record() { record.revision++; proposed_buddy = NOBODY }
+inline write_record() {
+  record.revision++; record.outgoing = NOBODY; proposed_buddy = NOBODY; proposed_outgoing = NOBODY
+}
+
+inline apply_replacement() {
+  i = proposed_outgoing; record.buddy = proposed_buddy; write_record(); record.outgoing = i
+}
+
+/* An outgoing buddy that has learned of its replacement acks nothing under an earlier record. */
+#define HAS_PAIR_ENDED                                                                          \
+  (record.outgoing == NOBODY || shard[record.owner].view.revision == record.revision ||         \
+   shard[record.outgoing].dismissal == record.revision || !RULE(WAIT_FOR_DISMISSAL))
 
 inline apply_swap() {
   i = record.owner; record.owner = record.buddy; record.buddy = i;
@@ -300,7 +319,7 @@ inline apply_swap() {
 inline crash(s) {
   shard[s].crashed = true; shard[s].table_epoch = 0; shard[s].acks = 0;
   shard[s].view.revision = 0; shard[s].view.epoch = 0;
-  shard[s].view.owner = NOBODY; shard[s].view.buddy = NOBODY;
+  shard[s].dismissal = 0; shard[s].view.owner = NOBODY; shard[s].view.buddy = NOBODY;
   set_lease(s, false);
   free_port(s);
   drop_learner(s)
@@ -331,14 +350,20 @@ inline prepare_replacement(s) {
   fi
 }
 
-inline propose_buddy(s) {
-  shard[s].replacing = true;
-  proposed_buddy = (shard[s].view.revision == record.revision -> shard[s].learner : proposed_buddy)
+inline propose_buddy(s, is_planned) {
+  shard[s].replacing = true; shard[s].names_outgoing = is_planned;
+  if
+  :: shard[s].view.revision == record.revision ->
+     proposed_buddy = shard[s].learner;
+     proposed_outgoing = (is_planned -> shard[s].view.buddy : NOBODY)
+  :: else
+  fi
 }
 
 inline drop_learner(s) {
   shard[s].acks = shard[s].acks & BIT(shard[s].view.buddy);
-  shard[s].learner = NOBODY; shard[s].preparing = false; shard[s].replacing = false
+  shard[s].learner = NOBODY; shard[s].preparing = false; shard[s].replacing = false;
+  shard[s].names_outgoing = false
 }
 
 inline step_down(s) {
@@ -374,8 +399,10 @@ active proctype Etcd() {
 end:
   do
   /* A takeover or a handoff, at any moment and for no reason. */
-  :: ACTION(IS_WRITABLE && MAY_SWAP && record.buddy != NOBODY, apply_swap())
-  :: ACTION(IS_WRITABLE && proposed_buddy != NOBODY, record.buddy = proposed_buddy; write_record())
+  :: ACTION(IS_WRITABLE && MAY_SWAP && record.buddy != NOBODY && HAS_PAIR_ENDED, apply_swap())
+  :: ACTION(IS_WRITABLE && proposed_buddy != NOBODY, apply_replacement())
+  :: ACTION(!IS_GONE(record.outgoing) && !HAS_PAIR_ENDED,
+            shard[record.outgoing].dismissal = record.revision)
   /* The write that an owner forces after a timeout, which overtakes its proposal. */
   :: ACTION(IS_WRITABLE && proposed_buddy != NOBODY, write_record())
   od
@@ -385,6 +412,10 @@ end:
 #define SELF shard[ID]
 #define MAY_RECRUIT(f) \
   (IS_OWNER(ID) && SELF.learner == NOBODY && f != ID && f != SELF.view.buddy && !IS_GONE(f))
+
+#define MAY_PROPOSE                                                                   \
+  (SELF.learner != NOBODY && !SELF.replacing && (SELF.preparing || !CHECK_DELETES) && \
+   (HAS_ACK(ID, SELF.learner) || !RULE(LEARNER_CATCHES_UP)))
 
 active [SHARD_COUNT] proctype ShardProcess() {
 end:
@@ -404,8 +435,8 @@ end:
   :: ACTION(MAY_RECRUIT(2), SELF.learner = 2)
   :: ACTION(MAY_RECRUIT(3) && shard[2].table_epoch != 0, SELF.learner = 3) /* By symmetry. */
   :: ACTION(CHECK_DELETES && SELF.learner != NOBODY && !SELF.preparing, prepare_replacement(ID))
-  :: ACTION(SELF.learner != NOBODY && !SELF.replacing && (SELF.preparing || !CHECK_DELETES) &&
-            (HAS_ACK(ID, SELF.learner) || !RULE(LEARNER_CATCHES_UP)), propose_buddy(ID))
+  :: ACTION(MAY_PROPOSE, propose_buddy(ID, false))
+  :: ACTION(MAY_PROPOSE, propose_buddy(ID, true))
   :: ACTION(SELF.learner != NOBODY && (!SELF.replacing || !RULE(WAIT_FOR_NEW_REVISION)),
             drop_learner(ID))
 

@@ -21,6 +21,17 @@ Network::RuleId DelayProposal(OwnershipScenario& sim) {
   return proposal;
 }
 
+// The same for a B that has missed `ack_timeout` and then acks again, so that its substitute D may
+// take over without hearing from A or B.
+Network::RuleId DelayProposalForFailedBuddy(OwnershipScenario& sim) {
+  const Network::RuleId proposal = sim.HoldStoreWrites(kShardA);
+  const Network::RuleId acks = sim.HoldFrames(kShardB, kShardA, FrameType::kReplication);
+  EXPECT_TRUE(sim.WaitForMatch(proposal));
+  sim.network().RemoveRule(acks);
+  sim.RunFor(1ms);
+  return proposal;
+}
+
 void ExpectNoAdmissionWithoutAckOf(OwnershipScenario& sim, Node follower) {
   const auto records =
       sim.network().HoldMessages(SelectStreamItems(kShardA, follower, ItemKind::kRecord));
@@ -81,13 +92,13 @@ TEST(OwnershipTest, FirstPacketWaitsForLearnerAndOldBuddyWhileTheOutcomeIsUnknow
   ExpectNoAdmissionWithoutAckOf(sim, kShardB);
 }
 
-// BUDDY_WAITS_FOR_COMMIT. Only B gets the first flow's Create, and C gives its port to the second.
+// BUDDY_WAITS_FOR_COMMIT. Only B gets the first flow's Create, and D gives its port to the second.
 TEST(OwnershipTest, ReplacedBuddyMayNotTranslateASessionThatWasNeverCommitted) {
   Options options;
   SetPortCount(options, 1);
   OwnershipScenario sim(options);
-  const auto proposal = DelayProposal(sim);
-  sim.network().DropMessages(SelectStreamItems(kShardA, kShardC, ItemKind::kRecord));
+  const auto proposal = DelayProposalForFailedBuddy(sim);
+  sim.network().DropMessages(SelectStreamItems(kShardA, kShardD, ItemKind::kRecord));
   sim.ConnectFlow(sim.MakeFlowSpec(), 50ms);
   sim.CutLinks({kShardB}, {kAllShards, kAllRouters, kStore});
   sim.cluster().CrashNode(kShardA);
@@ -96,7 +107,7 @@ TEST(OwnershipTest, ReplacedBuddyMayNotTranslateASessionThatWasNeverCommitted) {
     sim.cluster().StartNode(router);
   }
   sim.network().RemoveRule(proposal);
-  ASSERT_TRUE(sim.WaitForRole(kShardC, Role::kOwner));
+  ASSERT_TRUE(sim.WaitForRole(kShardD, Role::kOwner));
   sim.RunFor(1s);
 
   const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kTcp, 1));
@@ -297,11 +308,11 @@ TEST(OwnershipTest, IsolatedOwnerStopsBeforeItsPortIsReused) {
 TEST(OwnershipTest, AcksOfAReplacedBuddyDoNotKeepAnIsolatedOwnerGoing) {
   OwnershipScenario sim(MakeSinglePortOptions(4));
   const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kUdp));
-  const auto proposal = DelayProposal(sim);
+  const auto proposal = DelayProposalForFailedBuddy(sim);
   sim.IsolateFromStore({kShardA, kShardB});
   sim.network().RemoveRule(proposal);
-  ASSERT_TRUE(sim.WaitForRole(kShardC, Role::kBuddy));
-  ExpectOldOwnerStopsBeforePortReuse(sim, flow, {kShardA, kShardB}, {kShardC, kShardD});
+  ASSERT_TRUE(sim.WaitForRole(kShardD, Role::kBuddy));
+  ExpectOldOwnerStopsBeforePortReuse(sim, flow, {kShardA, kShardB}, {kShardD, kShardC});
 }
 
 // reset_on_silence

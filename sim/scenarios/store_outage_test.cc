@@ -1,7 +1,5 @@
 // Changes of replicas while a shard, or every shard, cannot reach the store.
 
-#include <gtest/gtest-spi.h>
-
 #include "sim/scenarios/ownership_scenario.h"
 
 namespace shardnat::sim {
@@ -115,19 +113,17 @@ TEST_F(UnansweredProposalTest, PairOutlivesTheLearnerIfTheProposalIsLost) {
   sim_.cluster().CrashNode(kShardA);
   sim_.RunFor(sim_.cluster().options().shard.replication.lease + 1s);
   ASSERT_NE(sim_.GetBuddy(kSlice), kShardA);
-  // A known issue: both recorded replicas run.
-  const bool is_translated = sim_.AuditFlow(flow_);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_translated), "is_translated");
+  EXPECT_TRUE(sim_.AuditFlow(flow_));
 }
 
-TEST_F(UnansweredProposalTest, PairStopsForTheLearnerIfTheProposalHasApplied) {
+TEST_F(UnansweredProposalTest, LearnerWaitsForThePairIfTheProposalHasApplied) {
   sim_.network().RemoveRule(proposal_);
   ASSERT_TRUE(sim_.RunUntil([&] { return sim_.GetBuddy(kSlice) == kShardA; }, 10ms));
   sim_.CutLinks({kShardA, kStore}, {kShardB, kShardC, kShardD});
-  ASSERT_TRUE(sim_.WaitForRole(kShardA, replication::Role::kOwner));
+  sim_.RunFor(sim_.cluster().options().shard.replication.lease + 1s);
+  EXPECT_EQ(sim_.GetOwner(kSlice), kShardB);
   EXPECT_FALSE(sim_.ConnectFlow(sim_.MakeFlowSpec()).is_established);
-  sim_.RunFor(sim_.cluster().options().shard.replication.lease);
-  EXPECT_FALSE(sim_.cluster().GetReplicaStatus(kShardB, kSlice)->may_translate);
+  EXPECT_TRUE(sim_.AuditFlow(flow_));
 }
 
 }  // namespace

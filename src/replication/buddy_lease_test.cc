@@ -110,8 +110,7 @@ TEST_F(BuddyLeaseTest, ReadOfTheStoreRenewsNoLeaseOfABuddy) {
 
 // The buddy's acks renew no lease of the owner while a silent learner may be the recorded buddy.
 TEST_F(BuddyLeaseTest, GrantEndsWithTheLeaseOfTheOwner) {
-  SetIntent(kShardB, store::Membership::kDraining);
-  RunFor(kStep);
+  DropMessagesTo(kShardB);  // The proposal then names no outgoing buddy.
   GetFaults(kShardA).is_cut_at_next_write = GetFaults(kShardB).is_cut_from_store = true;
   ASSERT_TRUE(RunUntil(1s, [&] { return !delayed_writes().empty(); }));
   DropMessages([](int, int receiver, const Message&) { return receiver > kShardB; });

@@ -32,6 +32,9 @@ FailureDetector::FailureDetector(Context& context, RecordClient& records)
 
 void FailureDetector::HandleWitnessReport(Time now, store::ReplicaId sender,
                                           const WitnessReport& report) {
+  is_outgoing_buddy_dismissed_ |= sender == record_.outgoing_buddy &&
+                                  report.generation + 1 == record_.generation &&
+                                  report.knows_later_record;
   if (!suspicion_ || !suspicion_->witnesses) return;
   suspicion_->witnesses->HandleReport(now, sender.shard, report);
   const std::optional<store::SliceRecord>& fork = suspicion_->fork;
@@ -96,6 +99,7 @@ void FailureDetector::HandleRecordChange(Time now) {
   if (record_.epoch == previous.epoch && record_.generation == previous.generation) return;
   suspicion_.reset();
   record_change_time_ = now;
+  is_outgoing_buddy_dismissed_ = false;
   // A write that changes the replicas can apply after the owner's failure, and proves nothing.
   if (record_.epoch != previous.epoch || record_.buddy != previous.buddy) {
     contact_generation_ = previous.generation + 1;
@@ -121,6 +125,26 @@ bool FailureDetector::AreBothReplicasLost() const {
   };
   return (HasRestarted(record_.owner) && is_gone(*record_.buddy)) ||
          (HasRestarted(*record_.buddy) && is_gone(record_.owner));
+}
+
+bool FailureDetector::ConfirmDismissal(Time now, uint64_t offered_generation) {
+  const auto has_ended = [&](store::ReplicaId replica) {
+    return HasRestarted(replica) ||
+           context_.environment.GetPeerLink(record_.id, replica.shard).incarnation >
+               replica.incarnation;
+  };
+  const std::optional<store::ReplicaId> outgoing = record_.outgoing_buddy;
+  if (!outgoing || offered_generation >= record_.generation || is_outgoing_buddy_dismissed_ ||
+      outgoing == context_.self || has_ended(record_.owner) || has_ended(*outgoing)) {
+    return true;
+  }
+  if (now >= next_dismissal_time_) {
+    next_dismissal_time_ = now + context_.heartbeat_interval / kQueriesPerHeartbeat;
+    SendMessage(context_, record_.id, outgoing->shard, RecordNotice{record_});
+    SendMessage(context_, record_.id, outgoing->shard,
+                WitnessQuery{record_.generation - 1, record_.owner});
+  }
+  return false;
 }
 
 std::optional<WitnessSet::Summary> FailureDetector::QueryWitnesses(
@@ -209,7 +233,7 @@ void FailureDetector::PollTakeover(Time now, uint64_t offered_generation) {
   }
   const bool is_due = has_restarted ? ConfirmRecord(now, record_.owner.shard)
                                     : ShouldReplaceSilentOwner(now, link.is_up);
-  if (!is_due || !records_.CanWrite(now)) return;
+  if (!ConfirmDismissal(now, offered_generation) || !is_due || !records_.CanWrite(now)) return;
   if (last_takeover_attempt_.generation != record_.generation + 1) {
     last_takeover_attempt_ = {record_.generation + 1, now,
                               has_restarted ? "has restarted" : "is silent"};
@@ -221,7 +245,8 @@ void FailureDetector::PollReset(Time now) {
   if (!AreBothReplicasLost()) return suspicion_.reset();
   // An old backup can name two lost replicas while two others serve the slice.
   const auto witnesses = QueryWitnesses(now, /*query_delay=*/0s, /*excluded_shard=*/std::nullopt);
-  if (!witnesses || witnesses->AreAllSilent()) return;
+  if (!ConfirmDismissal(now, /*offered_generation=*/0) || !witnesses || witnesses->AreAllSilent())
+    return;
   if (suspicion_->duration >= context_.settings.reset_delay && records_.CanWrite(now)) {
     records_.SubmitReset(now);
   }

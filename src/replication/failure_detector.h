@@ -75,6 +75,9 @@ class FailureDetector {
   // Whether the store shows newer incarnations of both recorded replicas.
   bool AreBothReplicasLost() const;
   bool HasRestarted(store::ReplicaId replica) const;
+  // Whether the owner and SliceRecord::outgoing_buddy, if there is one, can no longer renew the
+  // lease of the previous record. Otherwise tells that buddy of its replacement.
+  bool ConfirmDismissal(Time now, uint64_t offered_generation);
   // Starts or continues the suspicion. Queries the witnesses once it has lasted for `query_delay`.
   // Returns nothing before that, and while a reachable witness may know a later record.
   std::optional<WitnessSet::Summary> QueryWitnesses(Time now, Duration query_delay,
@@ -99,6 +102,8 @@ class FailureDetector {
   Time last_input_time_ = Time::min();  // Since the owner was last heard.
   std::optional<Suspicion> suspicion_;
   Attempt last_takeover_attempt_;
+  bool is_outgoing_buddy_dismissed_ = false;
+  Time next_dismissal_time_ = Time::min();
 };
 
 }  // namespace shardnat::replication

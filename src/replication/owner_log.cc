@@ -125,7 +125,9 @@ std::optional<Progress> OwnerLog::GetQuorumProgress() const {
 }
 
 void OwnerLog::AdvanceConfirmationTime(Time store_confirmation_time) {
-  const std::optional<Progress> progress = GetQuorumProgress();
+  std::optional<Progress> progress = GetQuorumProgress();
+  // The learner cannot take over while that buddy acks.
+  if (progress && is_learner_proposed_ && names_outgoing_buddy_) progress = buddy_->GetProgress();
   confirmation_time_ = std::max(
       {confirmation_time_, store_confirmation_time, progress ? progress->time : Time::min()});
 }
@@ -185,6 +187,14 @@ bool OwnerLog::PrepareReplacement(Time now) {
     if (last_index_ > previous_index) pending_replacement_->revocation_index = last_index_;
   }
   return learner_->GetProgress()->index >= pending_replacement_->revocation_index;
+}
+
+std::optional<store::ReplicaId> OwnerLog::MarkLearnerProposed(Time now) {
+  // The takeover of a failed buddy's successor must not wait for that buddy.
+  if (!std::exchange(is_learner_proposed_, true)) {
+    names_outgoing_buddy_ = GetProtection(now) == Protection::kProtected;
+  }
+  return names_outgoing_buddy_ ? record_.buddy : std::nullopt;
 }
 
 StaleLease OwnerLog::GetStaleLease() const {

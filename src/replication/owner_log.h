@@ -52,7 +52,8 @@ class OwnerLog final : public Log {
   // whether the learner holds all those sessions, and so may take over.
   bool PrepareReplacement(Time now);
   // Must precede the submission of replace_buddy. The learner then stays until the record changes.
-  void MarkLearnerProposed() { is_learner_proposed_ = true; }
+  // Returns the proposal's SliceRecord::outgoing_buddy, which is the same for each repetition.
+  std::optional<store::ReplicaId> MarkLearnerProposed(Time now);
 
   // Whether the buddy is synchronized and could serve the slice, and this ownership is old enough
   // for a planned handoff.
@@ -115,6 +116,7 @@ class OwnerLog final : public Log {
   LogIndex newer_commit_sample_ = 0;
   Time sample_time_ = Time::min();
   bool is_learner_proposed_ = false;
+  bool names_outgoing_buddy_ = false;  // Of that proposal.
   bool has_buddy_ = false;
   bool is_closing_ = false;
 };

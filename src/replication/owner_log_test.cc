@@ -20,6 +20,14 @@ class OwnerLogTest : public ReplicaFixture<4> {
     GetFaults(kShardA).is_cut_at_next_write = true;
     ASSERT_TRUE(RunUntil(1s, [&] { return !delayed_writes().empty(); }));
   }
+
+  // The same for a buddy that has missed `ack_timeout`, and then acks again. Its substitute is D.
+  void DelayProposalForFailedBuddy() {
+    DropMessagesTo(kShardB);
+    GetFaults(kShardA).is_cut_at_next_write = true;
+    ASSERT_TRUE(RunUntil(1s, [&] { return !delayed_writes().empty(); }));
+    SetMessageFilter(nullptr);
+  }
 };
 
 TEST_F(OwnerLogTest, CommitsInOneRoundTrip) { EXPECT_TRUE(CommitKey(kShardA, 3 * kStep)); }
@@ -143,25 +151,60 @@ TEST_F(OwnerLogTest, AbandonedProposalCannotApplyLater) {
 }
 
 TEST_F(OwnerLogTest, LearnerKeepsItsTableWhileTheProposalCanApply) {
+  DelayProposalForFailedBuddy();
+  CrashShard(kShardB);
+  CrashShard(kShardA);
+  RunFor(30s);
+  ASSERT_EQ(store().Execute(delayed_writes().front()).outcome, store::Outcome::kApplied);
+  ASSERT_TRUE(RunUntilProtected(kShardD, kShardC));
+  EXPECT_EQ(GetState(kShardC).keys().size(), 10);
+}
+
+TEST_F(OwnerLogTest, FailedBuddyAloneDoesNotRenewTheLease) {
+  DelayProposalForFailedBuddy();
+  GetFaults(kShardB).is_cut_from_store = true;
+  GetFaults(kShardD).unreachable_shards = {kShardA, kShardB};
+  store().Execute(delayed_writes().front());
+  GetFaults(kShardA).unreachable_shards = {kShardC};
+  ASSERT_TRUE(RunUntilProtected(kShardD, kShardC));
+  RunFor(kSettings.lease);
+  EXPECT_EQ(FindReplica(kShardA)->GetRole(), Role::kOwner);
+  EXPECT_FALSE(IsTranslating(kShardA));
+}
+
+TEST_F(OwnerLogTest, OutgoingBuddyRenewsTheLeaseUntilItsSuccessorReachesIt) {
+  DelayProposal();
+  GetFaults(kShardB).is_cut_from_store = true;
+  GetFaults(kShardC).unreachable_shards = {kShardA, kShardB};
+  store().Execute(delayed_writes().front());
+  GetFaults(kShardA).unreachable_shards = {kShardC, kShardD};
+  RunFor(2 * kSettings.lease);
+  EXPECT_TRUE(IsTranslating(kShardA));
+  EXPECT_EQ(FindReplica(kShardC)->GetRole(), Role::kBuddy);
+
+  GetFaults(kShardB).unreachable_shards = {kShardA};
+  GetFaults(kShardC).unreachable_shards = {kShardA};
+  ASSERT_TRUE(RunUntilProtected(kShardC, kShardD));
+  RunFor(kSettings.lease);
+  EXPECT_FALSE(IsTranslating(kShardA));
+}
+
+TEST_F(OwnerLogTest, OutgoingBuddyDelaysNoTakeover) {
+  DelayProposal();
+  CrashShard(kShardA);
+  store().Execute(delayed_writes().front());
+  EXPECT_TRUE(RunUntil(kTakeoverTime + kHeartbeatInterval, [&] { return IsTranslating(kShardC); }));
+}
+
+TEST_F(OwnerLogTest, SuccessorOfAnOutgoingBuddyTakesOverOnceEitherOldReplicaRestarts) {
   DelayProposal();
   CrashShard(kShardB);
   CrashShard(kShardA);
   RunFor(30s);
   ASSERT_EQ(store().Execute(delayed_writes().front()).outcome, store::Outcome::kApplied);
+  StartShard(kShardB);
   ASSERT_TRUE(RunUntilProtected(kShardC, kShardD));
   EXPECT_EQ(GetState(kShardD).keys().size(), 10);
-}
-
-TEST_F(OwnerLogTest, OldBuddyAloneDoesNotRenewTheLease) {
-  DelayProposal();
-  GetFaults(kShardB).is_cut_from_store = true;
-  GetFaults(kShardC).unreachable_shards = {kShardA, kShardB};
-  store().Execute(delayed_writes().front());
-  GetFaults(kShardA).unreachable_shards = {kShardD};
-  ASSERT_TRUE(RunUntilProtected(kShardC, kShardD));
-  RunFor(kSettings.lease);
-  EXPECT_EQ(FindReplica(kShardA)->GetRole(), Role::kOwner);
-  EXPECT_FALSE(IsTranslating(kShardA));
 }
 
 TEST_F(OwnerLogTest, AbandonedLearnerIsReleasedEvenIfTheFirstReleaseIsLost) {

@@ -208,8 +208,7 @@ void Reconfigurer::DriveLearner(Time now, Reason reason,
     } else if (is_new_proposal && !records_.HasRecentAnswer(now)) {
       records_.RequestRead();
     } else if (records_.CanWrite(now) && log_.PrepareReplacement(now)) {
-      log_.MarkLearnerProposed();
-      records_.SubmitReplaceBuddy(now, learner.follower());
+      records_.SubmitReplaceBuddy(now, learner.follower(), log_.MarkLearnerProposed(now));
     }
   } else if (log_.is_learner_proposed()) {
     // No read can show that the proposal will never apply.

@@ -12,6 +12,7 @@ store::SliceRecord MakeSwappedRecord(store::SliceRecord record) {
   ++record.generation;
   ++record.epoch;
   std::swap(record.owner, record.buddy.value());
+  record.outgoing_buddy.reset();
   return record;
 }
 
@@ -158,9 +159,11 @@ bool RecordClient::HasRecentProbeAnswer(Time now) const {
 
 void RecordClient::SubmitSwap(Time now) { SubmitSuccessor(now, MakeSwappedRecord(record_)); }
 
-void RecordClient::SubmitReplaceBuddy(Time now, store::ReplicaId buddy) {
+void RecordClient::SubmitReplaceBuddy(Time now, store::ReplicaId buddy,
+                                      std::optional<store::ReplicaId> outgoing_buddy) {
   store::SliceRecord next = record_;
   next.buddy = buddy;
+  next.outgoing_buddy = outgoing_buddy;
   SubmitSuccessor(now, next);
 }
 
@@ -168,7 +171,11 @@ void RecordClient::SubmitReset(Time now) {
   SubmitSuccessor(now, store::MakeResetRecord(record_, context_.self));
 }
 
-void RecordClient::SubmitForcedWrite(Time now) { SubmitSuccessor(now, record_); }
+void RecordClient::SubmitForcedWrite(Time now) {
+  store::SliceRecord next = record_;
+  next.outgoing_buddy.reset();
+  SubmitSuccessor(now, next);
+}
 
 void RecordClient::SubmitSuccessor(Time now, store::SliceRecord next) {
   SHARDNAT_CHECK(CanWrite(now));

@@ -47,7 +47,8 @@ class RecordClient {
   // caller sees the outcome as a change of record(), possibly much later, and otherwise tries
   // again.
   void SubmitSwap(Time now);
-  void SubmitReplaceBuddy(Time now, store::ReplicaId buddy);
+  void SubmitReplaceBuddy(Time now, store::ReplicaId buddy,
+                          std::optional<store::ReplicaId> outgoing_buddy);
   void SubmitReset(Time now);
   // Changes only the generation, after which no earlier write can apply.
   void SubmitForcedWrite(Time now);

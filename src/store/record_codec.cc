@@ -132,6 +132,8 @@ Transaction::Write EncodeRecord(const SliceRecord& record) {
   message.set_epoch(record.epoch);
   EncodeReplica(record.owner, *message.mutable_owner());
   if (record.buddy) EncodeReplica(*record.buddy, *message.mutable_buddy());
+  if (record.outgoing_buddy)
+    EncodeReplica(*record.outgoing_buddy, *message.mutable_outgoing_buddy());
   message.set_initial_epoch(record.initial_epoch);
   message.set_reset_count(record.reset_count);
   message.set_removed(record.removed);
@@ -156,6 +158,7 @@ absl::StatusOr<SliceRecord> DecodeSliceRecord(const KeyValue& entry) {
                      .kind = static_cast<SliceKind>(message.kind()),
                      .revision = entry.revision};
   if (message.has_buddy()) record.buddy = DecodeReplica(message.buddy());
+  if (message.has_outgoing_buddy()) record.outgoing_buddy = DecodeReplica(message.outgoing_buddy());
   return record;
 }
 

@@ -24,6 +24,7 @@ SliceRecord MakeResetRecord(SliceRecord record, ReplicaId owner) {
   ++record.reset_count;  // A record without a buddy may come from a backup, and so proves nothing.
   record.owner = owner;
   record.buddy.reset();
+  record.outgoing_buddy.reset();
   return record;
 }
 

@@ -40,6 +40,9 @@ struct SliceRecord {
   Epoch epoch = 0;
   ReplicaId owner;
   std::optional<ReplicaId> buddy;  // Absent from a creation or reset until the first replace_buddy.
+  // The working buddy that this generation has replaced. The owner may go on renewing its lease
+  // with that buddy until either knows this record, so `buddy` takes over only after that.
+  std::optional<ReplicaId> outgoing_buddy;
   // The epoch of the last creation or reset, whose owner starts with an empty table. If it is above
   // 1, the addresses have been in use, and that owner first quarantines all ports.
   Epoch initial_epoch = 0;
