@@ -120,8 +120,8 @@ void RunStep(FuzzInput& input, TestDataPath& worker) {
     case 1:
       return worker.RunFor(input.TakeNumber<uint16_t>() * 20ms);
     case 2:
-      return worker.path.sessions().SetMode(
-          index, static_cast<fastpath::SessionMode>(input.TakeNumber<uint8_t>() % 2));
+      return worker.sessions.SetMode(
+          index + 1, static_cast<fastpath::SessionMode>(input.TakeNumber<uint8_t>() % 2));
     case 3:
       flow.attachment.move_counter = input.TakeNumber<uint8_t>();
       return worker.WriteVmRecord(flow, /*is_detached=*/input.TakeNumber<uint8_t>() % 2 == 1);

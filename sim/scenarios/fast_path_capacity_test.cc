@@ -1,7 +1,5 @@
 // A flow that does not fit the fast path's tables is refused. A snapshot can still exceed them,
-// which may cost speed, but no packet.
-
-#include <gtest/gtest-spi.h>
+// by a limited amount.
 
 #include "sim/scenarios/scenario.h"
 
@@ -82,7 +80,7 @@ TEST_F(FastPathCapacityTest, ShortStallOfTheWorkerLimitsNoSession) {
   ExpectNoLoss();
 }
 
-// The second half of the flows are missing from the table of their slice's buddy.
+// The second half of the flows exceed the capacity of their slice's buddy.
 class ExcessiveSnapshotTest : public FastPathCapacityTest {
  protected:
   static constexpr SliceId kSlice{2};
@@ -107,7 +105,7 @@ class ExcessiveSnapshotTest : public FastPathCapacityTest {
   }
 };
 
-TEST_F(ExcessiveSnapshotTest, SessionsThatDoNotFitMayExceedTheWorkerPacketRate) {
+TEST_F(ExcessiveSnapshotTest, ExcessSessionsMayExceedTheWorkerPacketRate) {
   CrashOwner();
   OpenFlow(kSlice);  // Its wait is no lag of the worker.
   SendAboveWorkerPacketRate();
@@ -120,14 +118,14 @@ TEST_F(ExcessiveSnapshotTest, ShortStallOfTheWorkerLimitsNoSession) {
   SendAboveWorkerPacketRate();
 
   const auto drop_count = sim_.cluster().GetCounter(kAllShards, "shard.dropped.worker_rate_limit");
-  // A known issue: the fast path cannot tell these packets from a flood.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drop_count, 0), "drop_count");
+  EXPECT_EQ(drop_count, 0);
+  ExpectNoLoss();
 }
 
-TEST_F(ExcessiveSnapshotTest, BuddyTranslatesSessionsThatDoNotFitWithoutTheStore) {
+TEST_F(ExcessiveSnapshotTest, BuddyTranslatesExcessSessionsWithoutTheStore) {
   sim_.IsolateFromStore({kAllShards});
   CrashOwner();
-  EXPECT_EQ(CountFastReplies(), 0);
+  EXPECT_EQ(CountFastReplies(), kCapacity);
   for (const Flow& flow : flows_) EXPECT_TRUE(sim_.AuditFlow(flow)) << ToString(flow);
 
   for (const Flow& flow : flows_) sim_.traffic().CloseFlow(flow, Side::kVm);
@@ -138,11 +136,23 @@ TEST_F(ExcessiveSnapshotTest, BuddyTranslatesSessionsThatDoNotFitWithoutTheStore
       sim_.RunUntil([&] { return sim_.cluster().ListSessions(buddy, kSlice).empty(); }, 60s));
 }
 
-TEST_F(ExcessiveSnapshotTest, SessionsEnterTheFastPathOnceEntriesAreFree) {
-  CrashOwner();
-  ASSERT_EQ(CountFastReplies(), 0);
-  CloseFlowsOfFullSlice();
-  EXPECT_EQ(CountFastReplies(), kCapacity);
+TEST(FullTableTest, ShardWithoutRoomDoesNotBecomeTheBuddy) {
+  constexpr uint32_t kFlowCount = 3000;
+  constexpr SliceId kSlice{2};
+  Scenario sim({.fast_path_session_capacity = kFlowCount * 9 / 8});
+  // Every shard then has kFlowCount sessions.
+  for (uint32_t index = 0; index < 2 * kFlowCount; ++index) {
+    sim.traffic().OpenFlow(sim.PlaceOnSlice({sim.GetVm()}, index % 2 == 0 ? kFullSlice : kSlice));
+    sim.RunFor(100us);
+  }
+  sim.RunFor(1s);
+  const Node buddy = sim.GetBuddy(kSlice);
+  sim.cluster().CrashNode(buddy);
+  sim.RunFor(5s);
+  EXPECT_EQ(sim.GetBuddy(kSlice), buddy);
+  EXPECT_TRUE(sim.AuditFlow(sim.traffic().flows().back()));
+  sim.cluster().StartNode(buddy);
+  EXPECT_TRUE(sim.WaitUntilHealthy(10s));
 }
 
 }  // namespace

@@ -37,6 +37,10 @@
 #define SHARDNAT_BPF_ARRAY(name, Entry) \
   SHARDNAT_BPF_MAP(name, BPF_MAP_TYPE_ARRAY, sizeof(uint32_t), sizeof(Entry), BPF_F_MMAPABLE)
 
+// The chunks of a bpf::ChunkedArray.
+#define SHARDNAT_BPF_CHUNKED_ARRAY(name) \
+  SHARDNAT_BPF_MAP(name, BPF_MAP_TYPE_ARRAY_OF_MAPS, sizeof(uint32_t), sizeof(int), 0)
+
 // NOLINTEND(bugprone-macro-parentheses)
 
 namespace shardnat::bpf {

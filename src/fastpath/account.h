@@ -17,7 +17,7 @@ enum class TrafficClass : uint32_t {
   kTenantPacket,
   kRelayedReply,    // By tenant. What RelayDelivery() does not take.
   kUnknownReply,    // By source address. It has no ports, as a fragment.
-  kUnmatchedReply,  // By source address, while the fast path may lack a session.
+  kUnmatchedReply,  // By source address, unless the slice is complete and has a lease.
   kHostMessage,     // By host.
   kLookup,          // By tenant.
   kBuddysReply,     // By source address.

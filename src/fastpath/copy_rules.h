@@ -9,14 +9,12 @@
 
 #include <cstdint>
 
+#include "nat/session_entry.h"
 #include "packet/ip_header.h"
 #include "packet/rewrite.h"
 #include "tunnel/packet_marks.h"
 
 namespace shardnat::fastpath {
-
-// A session's commit time before this replica knows of the commit.
-inline constexpr uint64_t kUnknownCommitTime = UINT64_MAX;
 
 // Whether a copy of a segment with `tcp_flags` may be translated.
 constexpr bool CanTranslateSegmentCopy(uint8_t tcp_flags) {
@@ -39,8 +37,8 @@ struct DatagramOrigin {
 
 // What this replica knows about the session of that packet.
 struct SessionStart {
-  uint64_t commit_time_ns = kUnknownCommitTime;  // When it learned of the commit.
-  bool has_number = false;                       // See GetSessionNumber().
+  uint64_t commit_time_ns = nat::kUnknownCommitTime;  // When it learned of the commit.
+  bool has_number = false;                            // See GetSessionNumber().
 };
 
 // Covers a copy's time on the network, and the drift of the clocks that measured its age.

@@ -9,8 +9,7 @@ namespace shardnat::fastpath {
 
 // One worker's share of the indexes of a table. A CPU that is translating a packet may still write
 // to a freed entry. So an index is reused only after a sixteenth of the share has been freed since,
-// or if no unused one remains. Such a write is harmless for a VM, and PinSession() excludes it for
-// a session.
+// or if no unused one remains. Such a write is harmless.
 class IndexPool {
  public:
   IndexPool(uint32_t table_size, uint32_t worker_index, uint32_t worker_count)
@@ -32,10 +31,11 @@ class IndexPool {
     }
     return index;
   }
-  // Whether more than a sixteenth of the share is free, counting `pending_count` indexes as freed.
-  bool HasReserve(size_t pending_count = 0) const {
-    return limit_ - next_unused_ + free_indexes_.size() + pending_count > (limit_ - first_) / 16;
+  // Whether more than a sixteenth of the share is free.
+  bool HasReserve() const {
+    return limit_ - next_unused_ + free_indexes_.size() > (limit_ - first_) / 16;
   }
+
   void FreeIndex(uint32_t index) { free_indexes_.push_back(index); }
   // The part of `table` that has ever been taken.
   template <typename Entry>

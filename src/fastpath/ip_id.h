@@ -1,6 +1,6 @@
 #pragma once
 
-#include "fastpath/index.h"
+#include "fastpath/tables.h"
 
 namespace shardnat::fastpath {
 
@@ -10,8 +10,8 @@ namespace shardnat::fastpath {
 // It is not 0, which a raw socket replaces with another value in each fragment.
 inline uint16_t AllocateIpId(ShardEntry& shard, Ipv4Address public_address,
                              Ipv4Address remote_address, uint8_t parity) {
-  const uint32_t hash = IndexKey::ForFlow(shard.settings, {}, packet::Protocol::kIcmp,
-                                          {public_address}, {remote_address})
+  const uint32_t hash = IndexKey::ForFlow(shard.settings.index, /*table=*/0,
+                                          {.inside = {public_address}, .remote = {remote_address}})
                             .GetHash();
   uint32_t& counter = shard.ip_id_counters[(hash >> 6) % shard.ip_id_counters.size()];
   const auto take_id = [&]() -> uint16_t {

@@ -28,7 +28,6 @@ Verdict NativeFastPath::ProcessDatagram(Time now, MutableBytes datagram, bool is
   CountDatagram(tables_.shard(), cpu_, verdict.hop,
                 is_output_buffered || verdict.outcome == Counter::kPassedToWorker);
   CountOutcome(cpu_, verdict.outcome);
-  UnpinSession(cpu_);
   return verdict;
 }
 
@@ -37,7 +36,6 @@ Verdict NativeFastPath::ProcessPlainPacket(Time now, MutableBytes packet) {
   Translator(*this, tables_.shard(), ToNanoseconds(now), verdict)
       .ProcessPlainPacket(packet.data(), packet.data() + packet.size());
   CountOutcome(cpu_, verdict.outcome);
-  UnpinSession(cpu_);
   return verdict;
 }
 

@@ -22,7 +22,6 @@ class NativeFastPath {
   Entry* GetEntry(uint32_t index) const {
     return tables_.GetEntry<Entry>(index);
   }
-  CpuEntry* GetCpuEntry() const { return &cpu_; }
   uint64_t* GetTokenBucket(Account account) { return &token_buckets_[account]; }
 
  private:

@@ -17,10 +17,6 @@ void RaiseMapVersion(const TableSet& tables, MapVersion version) {
   }
 }
 
-void ReportReadProgress(const TableSet& tables, uint32_t worker_index, Time read_time) {
-  tunnel::StoreShared(tables.shard().workers[worker_index].read_time_ns, ToNanoseconds(read_time));
-}
-
 void ReportWorkerProgress(const TableSet& tables, uint32_t worker_index, Time finished_time,
                           Time heartbeat_end) {
   WorkerEntry& worker = tables.shard().workers[worker_index];

@@ -15,8 +15,8 @@ void SetClusterKeys(const TableSet& tables, std::span<const tunnel::ClusterKey> 
 // The version that deliveries tell hosts. Any thread may call it, and it never decreases.
 void RaiseMapVersion(const TableSet& tables, MapVersion version);
 
-// See WorkerEntry. Each worker calls both in every iteration.
-void ReportReadProgress(const TableSet& tables, uint32_t worker_index, Time read_time);
+// See WorkerEntry. Each worker calls it in every iteration.
+
 void ReportWorkerProgress(const TableSet& tables, uint32_t worker_index, Time finished_time,
                           Time heartbeat_end);
 

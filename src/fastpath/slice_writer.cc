@@ -1,7 +1,8 @@
 #include "fastpath/slice_writer.h"
 
+#include <atomic>
+
 #include "base/check.h"
-#include "fastpath/index_writer.h"
 #include "fastpath/table_reader.h"
 
 namespace shardnat::fastpath {
@@ -9,57 +10,56 @@ namespace {
 
 SliceEntry& GetUnusedEntry(const TableSet& tables, SliceId id) {
   SliceEntry* entry = tables.GetEntry<SliceEntry>(ToNumber(id));
-  SHARDNAT_CHECK(entry != nullptr && entry->address_count == 0);
+  SHARDNAT_CHECK(entry != nullptr && !entry->has_writer);
   return *entry;
-}
-
-IndexKey GetAddressKey(const TableSet& tables, const SliceEntry& entry, uint32_t offset) {
-  return IndexKey::ForPublicAddress(tables.settings(), {entry.prefix_base.value + offset});
-}
-
-// A removed slice can still have an entry when a later one, which has a greater id, gets `address`.
-void AssignAddress(const TableSet& tables, Ipv4Address address, SliceId id) {
-  const SliceId previous_id = TableReader(tables, tables.shard()).FindSlice(address);
-  const bool is_assigned = previous_id != tunnel::kAnySlice;
-  if (is_assigned && previous_id > id) return;
-  const IndexKey key = IndexKey::ForPublicAddress(tables.settings(), address);
-  // A full bucket would need addresses of 17 different /18 prefixes whose keyed hashes collide.
-  const bool is_added = TryAddToIndex(tables, key, ToNumber(id));
-  SHARDNAT_CHECK(is_added);
-  if (is_assigned) RemoveFromIndex(tables, key, ToNumber(previous_id));
 }
 
 }  // namespace
 
 SliceWriter::SliceWriter(const TableSet& tables, SliceId id, Ipv4Prefix prefix)
     : tables_(tables), id_(id), entry_(GetUnusedEntry(tables, id)) {
-  entry_.prefix_base = prefix.base;
-  tunnel::StoreShared(entry_.address_count, prefix.GetAddressCount());
-  for (uint32_t offset = 0; offset < entry_.address_count; ++offset) {
-    AssignAddress(tables_, {prefix.base.value + offset}, id_);
+  entry_.has_writer = true;
+  for (uint32_t offset = 0; offset < prefix.GetAddressCount(); ++offset) {
+    AddAddress({prefix.base.value + offset});
   }
 }
 
 SliceWriter::~SliceWriter() {
   SetLeaseEnd(Time::min());
   ActivateTable(0, /*is_complete=*/false);
-  for (uint32_t offset = 0; offset < entry_.address_count; ++offset) {
-    RemoveFromIndex(tables_, GetAddressKey(tables_, entry_, offset), ToNumber(id_));
+  while (!addresses_.empty()) RemoveAddress(*addresses_.begin());
+  entry_.has_writer = false;
+}
+
+void SliceWriter::AddAddress(Ipv4Address address) {
+  addresses_.insert(address);
+  const SliceId previous_id = TableReader(tables_, tables_.shard()).FindSlice(address);
+  const bool is_assigned = previous_id != tunnel::kAnySlice;
+  if (is_assigned && previous_id >= id_) return;
+  // A full bucket would need addresses of 17 different /19 prefixes whose keyed hashes collide.
+  const bool is_added = TryReplaceSlot(address, 0, AddressBucket::MakeSlot(address, id_));
+  SHARDNAT_CHECK(is_added);
+  if (is_assigned) TryReplaceSlot(address, AddressBucket::MakeSlot(address, previous_id), 0);
+}
+
+void SliceWriter::RemoveAddress(Ipv4Address address) {
+  addresses_.erase(address);
+  TryReplaceSlot(address, AddressBucket::MakeSlot(address, id_), 0);
+}
+
+bool SliceWriter::TryReplaceSlot(Ipv4Address address, uint64_t expected, uint64_t replacement) {
+  const uint32_t index = AddressBucket::GetIndex(tables_.settings().index, address);
+  for (uint64_t& slot : tables_.GetEntry<AddressBucket>(index)->slots) {
+    uint64_t value = expected;
+    if (std::atomic_ref(slot).compare_exchange_strong(value, replacement)) return true;
   }
-  tunnel::StoreShared(entry_.address_count, 0);
+  return false;
 }
 
-TableGeneration SliceWriter::CreateGeneration() {
-  do {
-    ++entry_.last_generation;
-  } while (entry_.last_generation == 0 || entry_.last_generation == entry_.generation);
-  return entry_.last_generation;
-}
-
-void SliceWriter::ActivateTable(TableGeneration generation, bool is_complete) {
+void SliceWriter::ActivateTable(TableId table, bool is_complete) {
   SetComplete(false);
-  SetHasMissingSessions(false);
-  tunnel::StoreShared(entry_.generation, generation);
+  SetTableCommitTime(nat::kUnknownCommitTime);
+  tunnel::StoreShared(entry_.table, table);
   SetComplete(is_complete);
 }
 

@@ -1,7 +1,9 @@
 #pragma once
 
+#include "absl/container/btree_set.h"
 #include "base/address.h"
 #include "fastpath/table_set.h"
+#include "nat/session_publisher.h"
 
 namespace shardnat::fastpath {
 
@@ -9,20 +11,23 @@ namespace shardnat::fastpath {
 // no table and no lease, so the worker gets all packets. Only the slice's worker uses it.
 class SliceWriter {
  public:
-  // `id` must be below Config::slice_capacity.
+  // `id` must be below Config::slice_capacity. The slice starts with the addresses of `prefix`.
   SliceWriter(const TableSet& tables, SliceId id, Ipv4Prefix prefix);
   ~SliceWriter();
   SliceWriter(const SliceWriter&) = delete;
   SliceWriter& operator=(const SliceWriter&) = delete;
 
-  // Returns a generation for the sessions of a new table. They are ignored until ActivateTable().
-  TableGeneration CreateGeneration();
+  // Both are idempotent. Of two slices with one address, that with the greater id gets its packets:
+  // a removed slice can still have an entry when a later one gets the address.
+  void AddAddress(Ipv4Address address);
+  void RemoveAddress(Ipv4Address address);
+
   // Replaces all sessions of the slice in one step.
-  void ActivateTable(TableGeneration generation, bool is_complete);
+  void ActivateTable(TableId table, bool is_complete);
   // See SliceEntry::is_complete.
   void SetComplete(bool is_complete) { tunnel::StoreShared(entry_.is_complete, is_complete); }
-  void SetHasMissingSessions(bool has_missing_sessions) {
-    tunnel::StoreShared(entry_.has_missing_sessions, has_missing_sessions);
+  void SetTableCommitTime(uint64_t time_ns) {
+    tunnel::StoreShared(entry_.table_commit_time_ns, time_ns);
   }
   void SetSoleHolderVersion(MapVersion version) {
     tunnel::StoreShared(entry_.sole_holder_version, version);
@@ -31,13 +36,17 @@ class SliceWriter {
   void SetIpIdParity(bool parity) { tunnel::StoreShared(entry_.ip_id_parity, parity); }
   // Up to 68 ms after the last packet that the fast path has translated, or nullopt if none.
   std::optional<Time> GetLastPacketTime(Time now) const {
-    return ToLatestTime(tunnel::LoadShared(entry_.last_packet_time), now);
+    return nat::ToLatestTime(tunnel::LoadShared(entry_.last_packet_time), now);
   }
 
  private:
+  // Returns false if the bucket of `address` has no slot that equals `expected`.
+  bool TryReplaceSlot(Ipv4Address address, uint64_t expected, uint64_t replacement);
+
   TableSet tables_;
   SliceId id_;
   SliceEntry& entry_;
+  absl::btree_set<Ipv4Address> addresses_;
 };
 
 }  // namespace shardnat::fastpath

@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "fastpath/index_pool.h"
-#include "fastpath/index_writer.h"
 #include "fastpath/table_reader.h"
 
 namespace shardnat::fastpath {
@@ -27,12 +26,16 @@ class SliceWriterTest : public testing::Test {
   TableSet tables_ = TableSet::Allocate({.session_capacity = 1 << 16}, random_, arena_);
 };
 
-TEST_F(SliceWriterTest, SessionsThatFillTheIndexDisplaceNoAddress) {
-  for (uint32_t index = 0; index < 1 << 19; ++index) {
-    TryAddToIndex(tables_, IndexKey::ForPublicEndpoint(tables_.settings(), {{index}, 1}), index);
-  }
-  const SliceWriter slice(tables_, SliceId{1}, kPrefix);
-  EXPECT_EQ(CountAddresses(SliceId{1}), kPrefix.GetAddressCount());
+TEST_F(SliceWriterTest, SliceHasAnySetOfAddresses) {
+  constexpr Ipv4Address kAddress = Ipv4Address::FromOctets(192, 0, 2, 77);
+  const TableReader reader(tables_, tables_.shard());
+  std::optional<SliceWriter> slice(std::in_place, tables_, SliceId{1}, kPrefix);
+  for (int count = 0; count < 20; ++count) slice->AddAddress(kAddress);
+  EXPECT_EQ(reader.FindSlice(kAddress), SliceId{1});
+  slice->RemoveAddress(kPrefix.base);
+  EXPECT_EQ(CountAddresses(SliceId{1}), kPrefix.GetAddressCount() - 1);
+  slice.reset();
+  EXPECT_EQ(reader.FindSlice(kAddress), tunnel::kAnySlice);
 }
 
 TEST(IndexPoolTest, FreedEntryIsNotReusedAtOnce) {

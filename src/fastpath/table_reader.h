@@ -1,6 +1,5 @@
 #pragma once
 
-#include "fastpath/index.h"
 #include "fastpath/plain_packet.h"
 #include "fastpath/tables.h"
 
@@ -10,17 +9,16 @@ namespace shardnat::fastpath {
 struct SessionMatch {
   Session* session = nullptr;  // Null if there is none.
   VmEntry* vm = nullptr;       // Null unless `location` is known and fits the session.
-  Binding binding;
+  nat::SessionHeader binding;
+  tunnel::ConnectionNumber connection_number;
   VmLocation location;
-  uint32_t session_index = 0;
-  uint32_t session_version = 0;
+
   uint32_t location_version = 0;
-  SessionMode mode = SessionMode::kPassToWorker;
 };
 
 // What a slice allows at one moment.
 struct SliceState {
-  TableGeneration generation = 0;
+  TableId table = 0;
   bool has_lease = false;
   bool is_complete = false;
   uint8_t ip_id_parity = 0;
@@ -38,7 +36,7 @@ class TableReader {
     if (slice == nullptr) return {};
     // In this order, so that the lease of a new table is never applied to the previous one.
     SliceState state{.has_lease = now_ns < tunnel::LoadShared(slice->lease_end_ns)};
-    state.generation = tunnel::LoadShared(slice->generation);
+    state.table = tunnel::LoadShared(slice->table);
     state.is_complete = tunnel::LoadShared(slice->is_complete);
     state.ip_id_parity = tunnel::LoadShared(slice->ip_id_parity);
     return state;
@@ -47,7 +45,7 @@ class TableReader {
   // Whether the table that `state` describes is still the slice's, so that a miss in it counts.
   bool IsCurrent(SliceId id, const SliceState& state) const {
     const auto* slice = GetEntry<SliceEntry>(ToNumber(id));
-    return slice != nullptr && tunnel::LoadShared(slice->generation) == state.generation;
+    return slice != nullptr && tunnel::LoadShared(slice->table) == state.table;
   }
 
   bool IsSoleHolder(SliceId id, MapVersion version) const {
@@ -56,9 +54,12 @@ class TableReader {
            tunnel::LoadShared(slice->sole_holder_version) == version;
   }
 
-  bool HasMissingSessions(SliceId id) const {
+  // See nat::SessionPublisher::GetCommitTimeNs().
+  uint64_t GetCommitTimeNs(SliceId id, const Session& session) const {
     const auto* slice = GetEntry<SliceEntry>(ToNumber(id));
-    return slice != nullptr && tunnel::LoadShared(slice->has_missing_sessions);
+    if (slice == nullptr) return nat::kUnknownCommitTime;
+    return std::max(tunnel::LoadShared(slice->table_commit_time_ns),
+                    tunnel::LoadShared(session.commit_time_ns));
   }
 
   // The store is rare, so the CPUs keep sharing the entry's cache line.
@@ -71,35 +72,33 @@ class TableReader {
 
   // Returns tunnel::kAnySlice if no slice of this shard has `address`.
   SliceId FindSlice(Ipv4Address address) const {
-    SliceId result = tunnel::kAnySlice;
-    SearchIndex(IndexKey::ForPublicAddress(shard_.settings, address), [&](uint32_t id) {
-      const auto* slice = GetEntry<SliceEntry>(id);
-      if (slice == nullptr || address.value - slice->prefix_base.value >= slice->address_count) {
-        return false;
-      }
-      result = static_cast<SliceId>(id);
-      return true;
-    });
-    return result;
+    const auto* bucket =
+        GetEntry<AddressBucket>(AddressBucket::GetIndex(shard_.settings.index, address));
+    if (bucket == nullptr) return tunnel::kAnySlice;
+#pragma GCC unroll 1
+    for (const uint64_t& slot : bucket->slots) {
+      const SliceId slice = AddressBucket::GetSlice(tunnel::LoadShared(slot), address);
+      if (slice != tunnel::kAnySlice) return slice;
+    }
+    return tunnel::kAnySlice;
   }
 
   // Finds the session whose binding satisfies `matches`, and leaves `match.session` null if none.
-  // Pins it in `Memory::GetCpuEntry()`, so the driver must call UnpinSession() after the packet.
   template <typename Predicate>
   void FindSession(const IndexKey& key, Predicate matches, SessionMatch& match) const {
     Session* session = nullptr;
-    const bool is_found = SearchIndex(key, [&](uint32_t id) {
-      session = GetEntry<Session>(id);
+    const auto get_bucket = [this](uint32_t index) { return GetEntry<IndexBucket>(index); };
+    const bool is_found = key.Find(get_bucket, [&](uint32_t index) {
+      session = GetEntry<Session>(index);
       if (session == nullptr) return false;
-      match.session_index = id;
-      match.session_version = session->binding.StartRead(match.binding);
-      return matches(match.binding) && session->binding.IsUnchangedSince(match.session_version);
+      session->StartRead(match.binding);
+      return matches(match.binding) && session->IsUnchangedSince(match.binding);
     });
     if (!is_found) return;
-    CpuEntry* cpu = memory_.GetCpuEntry();
-    if (cpu == nullptr) return;
-    PinSession(*cpu, match.session_index);
-    match.mode = tunnel::LoadShared(session->mode);
+    // In this order. See nat::SessionPool::SetConnectionNumber().
+    match.connection_number = session->connection_number;
+    tunnel::PreventReordering();
+    match.binding.mode = tunnel::LoadShared(session->mode);
     auto* vm = GetEntry<VmEntry>(match.binding.vm_index);
     if (vm != nullptr) {
       match.location_version = vm->location.StartRead(match.location);
@@ -110,7 +109,7 @@ class TableReader {
       }
     }
     // A VM's entry is reused only after its sessions are gone, so this check covers it too.
-    if (session->binding.IsUnchangedSince(match.session_version)) {
+    if (session->IsUnchangedSince(match.binding)) {
       match.session = session;
     } else {
       match.vm = nullptr;
@@ -121,12 +120,6 @@ class TableReader {
   template <typename Entry>
   Entry* GetEntry(uint32_t index) const {
     return memory_.template GetEntry<Entry>(index);
-  }
-
-  template <typename Predicate>
-  bool SearchIndex(const IndexKey& key, Predicate matches) const {
-    const auto* bucket = GetEntry<Bucket>(key.bucket_index());
-    return bucket != nullptr && key.Find(*bucket, matches);
   }
 
   Memory& memory_;

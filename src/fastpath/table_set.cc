@@ -3,20 +3,19 @@
 #include <algorithm>
 
 #include "base/status.h"
-#include "fastpath/index.h"
 
 namespace shardnat::fastpath {
 namespace {
 
-// A session has two entries, so full tables fill a quarter of each bucket on average. At half, one
-// session in 130 would find a bucket full.
-uint32_t GetSessionBucketCount(const Config& config) { return config.session_capacity / 2 + 256; }
+uint32_t GetBucketsPerWorker(const Config& config) {
+  return nat::SessionMemory::GetBucketsPerWorker(config.session_capacity / config.worker_count);
+}
 
 }  // namespace
 
 uint32_t GetDefaultSessionCapacity(Ipv4Prefix prefix) {
   const uint64_t port_count = uint64_t{prefix.GetAddressCount()} << 16;
-  return std::clamp<uint64_t>(2 * port_count, Config().session_capacity, IndexKey::kMaxId);
+  return std::clamp<uint64_t>(2 * port_count, Config().session_capacity, IndexKey::kMaxEntryIndex);
 }
 
 absl::Status ValidateConfig(const Config& config) {
@@ -24,9 +23,10 @@ absl::Status ValidateConfig(const Config& config) {
     return MakeInvalidArgument("worker_count is {}, expected 1 to {}", config.worker_count,
                                kMaxWorkerCount);
   }
-  if (config.session_capacity < config.worker_count || config.session_capacity > IndexKey::kMaxId) {
+  if (config.session_capacity < config.worker_count ||
+      config.session_capacity > IndexKey::kMaxEntryIndex) {
     return MakeInvalidArgument("session_capacity is {}, expected {} to {}", config.session_capacity,
-                               config.worker_count, IndexKey::kMaxId);
+                               config.worker_count, IndexKey::kMaxEntryIndex);
   }
   if (config.vm_capacity < config.worker_count) {
     return MakeInvalidArgument("vm_capacity is {}, expected at least {}", config.vm_capacity,
@@ -41,28 +41,29 @@ absl::Status ValidateConfig(const Config& config) {
 }
 
 uint32_t GetBucketCount(const Config& config) {
-  return GetSessionBucketCount(config) + IndexKey::kAddressBucketCount;
+  return GetBucketsPerWorker(config) * config.worker_count;
+}
+
+uint32_t GetSessionEntryCount(const Config& config) {
+  // Tables that have shrunk keep pages that are partly empty. An unused chunk costs no memory.
+  constexpr uint32_t kSize = kChunkSize<Session>;
+  const uint32_t chunks_per_worker =
+      std::min(4 * (config.session_capacity / config.worker_count) / kSize + 2,
+               IndexKey::kMaxEntryIndex / kSize / config.worker_count);
+  return chunks_per_worker * kSize * config.worker_count;
 }
 
 Settings MakeSettings(const Config& config, Random& random) {
-  return {.hash_key = {random(), random() | 1},
+  return {.index = {{random(), random() | 1}, GetBucketsPerWorker(config), config.worker_count},
           .max_packet_age_ns = static_cast<uint64_t>(config.max_packet_age.count()),
           .worker_packet_interval_ns =
               static_cast<uint64_t>(Duration(1s).count()) / config.worker_packet_rate,
           .worker_burst_ns = static_cast<uint64_t>(config.worker_packet_burst.count()),
-          .bucket_count = GetSessionBucketCount(config),
+          .session_capacity = config.session_capacity,
           .worker_count = config.worker_count,
           .incarnation_low_bits = static_cast<uint32_t>(config.incarnation),
           .shard = config.shard,
           .tunnel_mtu = config.tunnel_mtu};
-}
-
-std::optional<Time> ToLatestTime(CoarseTime time, Time now) {
-  if (time == 0) return std::nullopt;
-  const uint64_t now_ns = ToNanoseconds(now);
-  const auto age = static_cast<int32_t>(tunnel::ToCoarseTime(now_ns) - time);
-  return Time(
-      Duration(((now_ns >> tunnel::kCoarseTimeShift) - age + 1) << tunnel::kCoarseTimeShift));
 }
 
 TableSet TableSet::Allocate(const Config& config, Random& random, nat::Arena& arena) {
@@ -72,6 +73,12 @@ TableSet TableSet::Allocate(const Config& config, Random& random, nat::Arena& ar
   });
   tables.shard().settings = MakeSettings(config, random);
   return tables;
+}
+
+nat::SessionMemory TableSet::GetSessionMemory() const {
+  return {GetTable<Session>(), GetTable<IndexBucket>(), settings().index,
+          settings().session_capacity / settings().worker_count,
+          [tables = *this](uint32_t index) { return tables.ProvideEntry<Session>(index); }};
 }
 
 uint64_t TableSet::ReadCounter(Counter counter) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <span>
 #include <tuple>
@@ -11,6 +12,7 @@
 #include "fastpath/admission_credits.h"
 #include "fastpath/tables.h"
 #include "nat/arena.h"
+#include "nat/session_pool.h"
 
 namespace shardnat::fastpath {
 
@@ -18,8 +20,8 @@ struct Config {
   ShardId shard{};
   Incarnation incarnation = 0;
   uint32_t worker_count = 1;
-  // Of both roles, divided equally among the workers. Each takes 96 bytes. A snapshot can
-  // exceed it, and the packets of those sessions go to the worker.
+  // Of both roles, divided equally among the workers. Each takes 16 bytes in the index from the
+  // start, and 96 more while it exists.
   uint32_t session_capacity = 1 << 20;
   uint32_t vm_capacity = 1 << 18;    // Likewise.
   uint32_t slice_capacity = 0xffff;  // Above the greatest slice id.
@@ -35,14 +37,12 @@ struct Config {
 uint32_t GetDefaultSessionCapacity(Ipv4Prefix prefix);
 absl::Status ValidateConfig(const Config& config);
 uint32_t GetBucketCount(const Config& config);
+uint32_t GetSessionEntryCount(const Config& config);
 Settings MakeSettings(const Config& config, Random& random);
 
 constexpr uint64_t ToNanoseconds(Time time) {
   return std::max<int64_t>(0, time.time_since_epoch().count());
 }
-
-// The end of the interval `time`, which is near `now`, or nullopt if `time` has never been set.
-std::optional<Time> ToLatestTime(CoarseTime time, Time now);
 
 // A view of a shard's tables, in the kernel's memory or in an arena. Copies share the tables.
 class TableSet {
@@ -64,6 +64,20 @@ class TableSet {
   Entry* GetEntry(uint32_t index) const {
     return index < GetTable<Entry>().size() ? &GetTable<Entry>()[index] : nullptr;
   }
+  // For a table with a kChunkSize. It precedes the first write to the entry at `index`, and returns
+  // false if no memory is left. Any thread may call it, and it may block for a millisecond.
+  template <typename Entry>
+  bool ProvideEntry(uint32_t index) const {
+    const auto& provide = std::get<Provider<Entry>>(providers_).provide;
+    return !provide || provide(index);
+  }
+  template <typename Entry>
+  void SetProvider(std::function<bool(uint32_t)> provide) {
+    std::get<Provider<Entry>>(providers_).provide = std::move(provide);
+  }
+  // For each worker's nat::SessionPool.
+  nat::SessionMemory GetSessionMemory() const;
+
   ShardEntry& shard() const { return GetTable<ShardEntry>().front(); }
   const Settings& settings() const { return shard().settings; }
 
@@ -71,8 +85,15 @@ class TableSet {
   uint64_t ReadCounter(Counter counter) const;
 
  private:
+  template <typename Entry>
+  struct Provider {
+    std::function<bool(uint32_t)> provide;
+  };
+
+  std::tuple<Provider<Session>, Provider<VmEntry>> providers_;
   std::tuple<std::span<ShardEntry>, std::span<SliceEntry>, std::span<Session>, std::span<VmEntry>,
-             std::span<Bucket>, std::span<CpuEntry>, std::span<AdmissionEntry>>
+             std::span<IndexBucket>, std::span<AddressBucket>, std::span<CpuEntry>,
+             std::span<AdmissionEntry>>
       tables_;
 };
 
@@ -80,9 +101,10 @@ class TableSet {
 template <typename Entry>
 uint32_t GetEntryCount(const Config& config, uint32_t cpu_count) {
   if constexpr (std::is_same_v<Entry, SliceEntry>) return config.slice_capacity;
-  if constexpr (std::is_same_v<Entry, Session>) return config.session_capacity;
+  if constexpr (std::is_same_v<Entry, Session>) return GetSessionEntryCount(config);
   if constexpr (std::is_same_v<Entry, VmEntry>) return config.vm_capacity;
-  if constexpr (std::is_same_v<Entry, Bucket>) return GetBucketCount(config);
+  if constexpr (std::is_same_v<Entry, IndexBucket>) return GetBucketCount(config);
+  if constexpr (std::is_same_v<Entry, AddressBucket>) return AddressBucket::kCount;
   if constexpr (std::is_same_v<Entry, CpuEntry>) return cpu_count + config.worker_count;
   if constexpr (std::is_same_v<Entry, AdmissionEntry>) return config.worker_count;
   return 1;

@@ -7,8 +7,10 @@
 #include <bit>
 #include <cstdint>
 
+#include "base/mix_bits.h"
 #include "fastpath/account.h"
 #include "fastpath/counter.h"
+#include "nat/session_index.h"
 #include "packet/flow_types.h"
 #include "tunnel/key_table.h"
 #include "tunnel/round_counters.h"
@@ -25,68 +27,46 @@ inline constexpr uint32_t kMaxWorkerCount = 64;
 
 using packet::Direction;
 
-// Distinguishes the tables of one slice on this shard, such as the current one and a snapshot that
-// is arriving. 0 means none.
-using TableGeneration = uint16_t;
+using nat::IndexBucket;
+using nat::IndexKey;
+using nat::Session;
+using nat::SessionMode;
+using nat::TableId;
 
 // Indexed by SliceId.
 struct alignas(32) SliceEntry {
-  uint64_t lease_end_ns;  // On CLOCK_BOOTTIME. No packet is translated from then on.
-  Ipv4Address prefix_base;
-  uint32_t address_count;
-  TableGeneration generation;  // Sessions of other generations are ignored.
-  bool is_complete;      // Every session of `generation` is in the index, so a miss is unsolicited.
-  uint8_t ip_id_parity;  // 0 or 1, and different on the two replicas.
-  bool has_missing_sessions;        // Some sessions of `generation` did not fit in the tables.
-  TableGeneration last_generation;  // Only for the worker.
-  CoarseTime last_packet_time;      // Of any session.
+  uint64_t lease_end_ns;          // On CLOCK_BOOTTIME. No packet is translated from then on.
+  uint64_t table_commit_time_ns;  // A lower bound of each nat::Session::commit_time_ns.
+  TableId table;                  // The sessions of other tables are ignored.
+  bool is_complete;               // The worker needs no packet that matches no session of `table`.
+  uint8_t ip_id_parity;           // 0 or 1, and different on the two replicas.
+  bool has_writer;                // Only for the worker.
+  CoarseTime last_packet_time;    // Of any session.
   // Under this map version, or none if it is 0, no other slice has a session of this slice's
   // buckets.
   MapVersion sole_holder_version;
 };
 
-// The part of a session that never changes.
-struct Binding {
-  TenantId tenant{};
-  Ipv4Address inside_address;
-  Ipv4Address remote_address;
-  Ipv4Address public_address;
-  uint16_t inside_port = 0;
-  uint16_t remote_port = 0;
-  uint16_t public_port = 0;
-  SliceId slice{};
-  uint32_t vm_index = 0;
-  TableGeneration generation = 0;  // 0 in an unused entry.
-  packet::Protocol protocol = packet::Protocol::kTcp;
-  uint8_t reserved = 0;
+// Maps public addresses to the slices of this shard, each of which can have any set of them.
+struct alignas(kCacheLineSize) AddressBucket {
+  static constexpr uint32_t kCount = 1 << 13;
 
-  Endpoint GetInsideEndpoint() const { return {inside_address, inside_port}; }
-  Endpoint GetRemoteEndpoint() const { return {remote_address, remote_port}; }
-  Endpoint GetPublicEndpoint() const { return {public_address, public_port}; }
+  // Consecutive addresses have consecutive buckets.
+  static uint32_t GetIndex(const nat::IndexSettings& settings, Ipv4Address address) {
+    return ((MixBits(address.value / kCount ^ settings.hash_key[0]) >> 32) + address.value) %
+           kCount;
+  }
+  static uint64_t MakeSlot(Ipv4Address address, SliceId slice) {
+    return uint64_t{address.value} << 32 | (ToNumber(slice) + 1U);
+  }
+  // Returns tunnel::kAnySlice unless `slot` is for `address`.
+  static SliceId GetSlice(uint64_t slot, Ipv4Address address) {
+    return slot != 0 && slot >> 32 == address.value ? static_cast<SliceId>(slot - 1)
+                                                    : tunnel::kAnySlice;
+  }
+
+  std::array<uint64_t, 16> slots;  // 0 if unused.
 };
-
-enum class SessionMode : uint8_t {
-  kPassToWorker,  // For a session whose packets may have to wait for the log, or be dropped.
-  kTranslate,
-};
-
-// One word that can be read atomically. Two numbers of one move counter, or with one counter, never
-// have the same fingerprint.
-constexpr uint64_t GetFingerprint(tunnel::ConnectionNumber number) {
-  return number.GetCounter() ^ uint64_t { number.move_counter } << 32;
-}
-
-struct alignas(kCacheLineSize) Session {
-  Versioned<Binding> binding;
-  CoarseTime last_packet_time;  // On CLOCK_BOOTTIME.
-  uint64_t commit_time_ns;      // Unless the session is TCP. See CanTranslateDatagramCopy().
-  uint64_t number_fingerprint;  // Of the committed number. The worker gets packets with any other.
-  SessionMode mode;
-  // Only for the worker. `mode` is `requested_mode` unless the remote address is blocked.
-  SessionMode requested_mode;
-  bool is_blocked;
-};
-static_assert(sizeof(Session) == kCacheLineSize);
 
 struct VmLocation {
   tunnel::AttachmentId attachment;
@@ -117,28 +97,29 @@ struct alignas(kCacheLineSize) VmEntry {
 };
 static_assert(sizeof(VmEntry) == 2 * kCacheLineSize);
 
-// A part of the one hash index. See fastpath/index.h.
-struct alignas(kCacheLineSize) Bucket {
-  std::array<uint32_t, 16> entries;
-};
+// The tables with a chunk size get their memory in chunks of that many entries, as they fill.
+template <typename Entry>
+inline constexpr uint32_t kChunkSize = 0;
+template <>
+inline constexpr uint32_t kChunkSize<Session> = 16'384;
+template <>
+inline constexpr uint32_t kChunkSize<VmEntry> = 4096;
 
 struct alignas(kCacheLineSize) WorkerEntry {
   // The worker has finished every packet that arrived before this time.
   uint64_t finished_time_ns;
-  // It has read every packet that arrived before this time, but may still hold some.
-  uint64_t read_time_ns;
   // From this time on, echoes report a stopped worker.
   uint64_t heartbeat_end_ns;
 };
 
 // Constant while the fast path runs.
 struct Settings {
-  std::array<uint64_t, 2> hash_key{};
+  nat::IndexSettings index;
   uint64_t max_packet_age_ns = 0;
   // The token bucket of each account: the time for one token, and for all that it holds.
   uint64_t worker_packet_interval_ns = 0;
   uint64_t worker_burst_ns = 0;
-  uint32_t bucket_count = 0;
+  uint32_t session_capacity = 0;
   uint32_t worker_count = 0;
   uint32_t incarnation_low_bits = 0;
   ShardId shard{};
@@ -172,16 +153,8 @@ inline tunnel::Stamp MakeStamp(const ShardEntry& shard, uint64_t now_ns) {
 struct alignas(kCacheLineSize) CpuEntry {
   std::array<uint64_t, std::bit_ceil(size_t{ToNumber(Counter::kCount)})> counters;
   bool has_counted_datagram;  // An echo skips the CPUs that serve no receive queue.
-  uint64_t pinned_session;    // An index plus 1, or 0. See PinSession().
   alignas(kCacheLineSize) std::array<tunnel::RoundCounters, kMaxRouterCount> paths;
 };
-
-// A hazard pointer. If the session at `index` is found unchanged after this call, no other session
-// gets its entry until UnpinSession(). The exchange is also the necessary memory barrier.
-inline void PinSession(CpuEntry& cpu, uint32_t index) {
-  __sync_lock_test_and_set(&cpu.pinned_session, uint64_t{index} + 1);
-}
-inline void UnpinSession(CpuEntry& cpu) { tunnel::StoreShared(cpu.pinned_session, 0); }
 
 inline void CountOutcome(CpuEntry& cpu, Counter outcome) {
   uint64_t& counter = tunnel::GetElement(cpu.counters, ToNumber(outcome));

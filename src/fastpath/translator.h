@@ -12,9 +12,6 @@
 
 namespace shardnat::fastpath {
 
-// A worker has spare capacity while it has read every packet that is older than this.
-inline constexpr uint64_t kMaxWorkerLagNs = 5'000'000;
-
 // Processes one packet. `Memory` is as for TableReader, and also has `GetTokenBucket(Account)`,
 // which returns a uint64_t* to a value that starts as 0, or null.
 template <typename Memory>
@@ -89,9 +86,9 @@ class Translator {
     slice_ = tables_.ReadSlice(slice_id_, now_ns_);
     if (packet_.shape == PacketShape::kTranslatable) {
       tables_.FindSession(
-          IndexKey::ForFlow(shard_.settings, tenant, packet_.protocol, packet_.source,
-                            packet_.destination),
-          [&](const Binding& binding) {
+          IndexKey::ForFlow(shard_.settings.index, slice_.table,
+                            {tenant, packet_.protocol, packet_.source, packet_.destination}),
+          [&](const nat::SessionHeader& binding) {
             return HasProtocolAndTable(binding) && binding.tenant == tenant &&
                    binding.GetInsideEndpoint() == packet_.source &&
                    binding.GetRemoteEndpoint() == packet_.destination;
@@ -111,9 +108,8 @@ class Translator {
     }
     if (IsUnusableCopy(header, ip_header, end)) return Counter::kUnusableCopy;
     if (!is_known_sender) {
-      return IsFirstPacket(ip_header, end, header.stamp.map_version)
-                 ? TakeCredit(tenant)
-                 : PassTableMiss({TrafficClass::kTenantPacket, ToNumber(tenant)});
+      return IsFirstPacket(ip_header, end, header.stamp.map_version) ? TakeCredit(tenant)
+                                                                     : PassToWorker(tenant);
     }
     if (!RecordSendTime(header.stamp.send_time)) return Counter::kStaleDatagram;
     if (HasOtherNumber(header)) {
@@ -142,10 +138,11 @@ class Translator {
       return PassToWorker(IdentifySource(TrafficClass::kUnknownReply, ip_header, end));
     }
     slice_ = tables_.ReadSlice(slice_id_, now_ns_);
-    const IndexKey key = IndexKey::ForPublicEndpoint(shard_.settings, packet_.destination);
+    const IndexKey key =
+        IndexKey::ForPublicEndpoint(shard_.settings.index, slice_.table, packet_.destination);
     tables_.FindSession(
         key,
-        [&](const Binding& binding) {
+        [&](const nat::SessionHeader& binding) {
           return HasProtocolAndTable(binding) &&
                  binding.GetPublicEndpoint() == packet_.destination &&
                  binding.GetRemoteEndpoint() == packet_.source;
@@ -155,7 +152,7 @@ class Translator {
       if (slice_.has_lease && slice_.is_complete && tables_.IsCurrent(slice_id_, slice_)) {
         return Counter::kUnsolicitedPacket;
       }
-      return PassTableMiss(IdentifySource(TrafficClass::kUnmatchedReply, ip_header, end));
+      return PassToWorker(IdentifySource(TrafficClass::kUnmatchedReply, ip_header, end));
     }
     if (packet_.shape != PacketShape::kTranslatable || match_.vm == nullptr ||
         packet_.size > shard_.settings.tunnel_mtu ||
@@ -183,16 +180,15 @@ class Translator {
     const uint64_t age_ns = std::min(uint64_t{verdict_.hop.age_us} * 1000, now_ns_);
     return match_.session != nullptr &&
            !CanTranslateDatagramCopy({now_ns_ - age_ns, header.GetMarks().is_answered},
-                                     {tunnel::LoadShared(match_.session->commit_time_ns),
-                                      tunnel::LoadShared(match_.session->number_fingerprint) != 0},
+                                     {tables_.GetCommitTimeNs(slice_id_, *match_.session),
+                                      match_.connection_number.IsSet()},
                                      shard_.settings.max_packet_age_ns);
   }
 
   // The owner commits a higher number first, or a late notice could end the packet's connection.
   bool HasOtherNumber(const tunnel::AttachedHeader& header) const {
     const tunnel::ConnectionNumber number = header.GetConnectionNumber();
-    return number.IsSet() && match_.session != nullptr &&
-           GetFingerprint(number) != tunnel::LoadShared(match_.session->number_fingerprint);
+    return number.IsSet() && match_.session != nullptr && number != match_.connection_number;
   }
 
   // A datagram that misses the table may instead belong to a session that only the worker can find.
@@ -219,9 +215,9 @@ class Translator {
     return verdict_.has_credit ? Counter::kPassedToWorker : Counter::kRefusedWithoutCredit;
   }
 
-  bool HasProtocolAndTable(const Binding& binding) const {
-    return binding.protocol == packet_.protocol && binding.slice == slice_id_ &&
-           binding.generation == slice_.generation;
+  bool HasProtocolAndTable(const nat::SessionHeader& binding) const {
+    return binding.protocol == packet_.protocol && binding.table == slice_.table &&
+           binding.table != 0;
   }
 
   bool DeriveKey(const tunnel::AttachmentId& attachment, const uint8_t* ip_header,
@@ -254,7 +250,7 @@ class Translator {
   // Returns false, with the packet unchanged, if only the worker may translate it.
   template <Direction kDirection>
   bool TryTranslate(uint8_t* ip_header, const uint8_t* end) {
-    if (!slice_.has_lease || match_.mode == SessionMode::kPassToWorker) return false;
+    if (!slice_.has_lease || match_.binding.mode == SessionMode::kPassToWorker) return false;
     SelectWorker();
     uint8_t* transport = ip_header + kTransportOffset;
     if (packet_.protocol == Protocol::kTcp) {
@@ -293,7 +289,7 @@ class Translator {
   template <Direction kDirection>
   void RewriteHeaders(uint8_t* ip_header, Protocol protocol, size_t transport_header_size) const {
     constexpr bool kIsOutbound = kDirection == Direction::kOutbound;
-    const Binding& binding = match_.binding;
+    const nat::SessionHeader& binding = match_.binding;
     packet::DecrementTtl(
         ip_header, packet::ReplaceEndpoint(
                        ip_header, protocol, ip_header + kTransportOffset, transport_header_size,
@@ -312,18 +308,6 @@ class Translator {
 
   void SelectWorker() {
     verdict_.worker_index = uint32_t{ToNumber(slice_id_)} % shard_.settings.worker_count;
-  }
-
-  // While sessions are missing, a packet that matches none may belong to an established flow. It
-  // needs tokens only if the worker lags, when it would delay other senders' packets.
-  Counter PassTableMiss(Sender sender) {
-    SelectWorker();
-    verdict_.sender = sender;
-    const WorkerEntry& worker = tunnel::GetElement(shard_.workers, verdict_.worker_index);
-    return tables_.HasMissingSessions(slice_id_) &&
-                   now_ns_ <= tunnel::LoadShared(worker.read_time_ns) + kMaxWorkerLagNs
-               ? Counter::kPassedToWorker
-               : PassToWorker(sender);
   }
 
   Counter PassToWorker(TenantId tenant) {

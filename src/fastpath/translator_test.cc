@@ -76,12 +76,12 @@ class TranslatorTest : public testing::Test {
   TestWorker other_worker_{tables_, 1};
   NativeFastPath path_{tables_, 0};
   const TestFlow flow_{1, Protocol::kTcp};
-  const SessionIndex index_ = *worker_.AddSession(flow_);
+  const nat::SessionId index_ = *worker_.AddSession(flow_);
   Buffer output_;
 };
 
 TEST_F(TranslatorTest, PacketsOfASessionAreTranslatedBothWays) {
-  const Binding& binding = flow_.binding;
+  const TestBinding& binding = flow_.binding;
   EXPECT_EQ(SendOutbound(flow_, {.payload = "request"}).outcome, Counter::kOutboundTranslated);
   EXPECT_EQ(GetPacket<tunnel::AttachedHeader>(),
             packet::BuildPacket({.source = binding.GetPublicEndpoint(),
@@ -183,7 +183,7 @@ TEST_F(TranslatorTest, PlainPacketIsTranslatedOnlyForASliceOfTheShard) {
 
 TEST_F(TranslatorTest, UncommittedSessionWaitsInTheWorker) {
   const TestFlow flow(2, Protocol::kUdp, SliceId{1});
-  const SessionIndex index = *other_worker_.AddSession(flow, SessionMode::kPassToWorker);
+  const nat::SessionId index = *other_worker_.AddSession(flow, SessionMode::kPassToWorker);
   ExpectPassedToWorker(flow);
   EXPECT_EQ(SendInbound(flow).worker_index, 1);
   EXPECT_EQ(GetPacket<tunnel::HopHeader>(), flow.BuildInboundPacket());
@@ -225,12 +225,13 @@ TEST_F(TranslatorTest, EveryFieldOfTheFlowMustMatch) {
 }
 
 TEST_F(TranslatorTest, NewTableReplacesAllSessionsAtOnce) {
-  worker_.generation = worker_.slice.CreateGeneration();
+  TestSessions next_table(worker_.pool);
   const TestFlow next_flow(2, Protocol::kTcp);
-  worker_.AddSession(next_flow);
+  worker_.SetLocation(next_flow.attachment.vm, next_flow.GetLocation());
+  next_table.AddSession(next_flow.binding, next_flow.attachment.vm, SessionMode::kTranslate);
   ExpectTranslated(flow_);
   ExpectOutcomes(next_flow, Counter::kPassedToWorker, Counter::kUnsolicitedPacket);
-  worker_.slice.ActivateTable(worker_.generation, /*is_complete=*/true);
+  worker_.slice.ActivateTable(next_table.table_id(), /*is_complete=*/true);
   ExpectTranslated(next_flow);
   ExpectOutcomes(flow_, Counter::kPassedToWorker, Counter::kUnsolicitedPacket);
 }
@@ -309,7 +310,7 @@ TEST_F(TranslatorTest, SynAckIsTranslatedIfItsMssCanBeClamped) {
 TEST_F(TranslatorTest, WorkerGetsADatagramWhoseNumberIsNotTheSessions) {
   using tunnel::ConnectionNumber;
   const TestFlow flow(2, Protocol::kUdp);
-  const SessionIndex index = *worker_.AddSession(flow);
+  const nat::SessionId index = *worker_.AddSession(flow);
   const uint32_t move_counter = flow.attachment.move_counter;
   worker_.sessions.SetConnectionNumber(index, ConnectionNumber::Make(move_counter - 1, 5));
   const auto send_query = [&](ConnectionNumber number) {
@@ -383,55 +384,28 @@ TEST_F(TranslatorTest, IcmpErrorReachesTheWorkerOnlyIfItQuotesASession) {
   EXPECT_EQ(send_error({flow_.binding.public_address, 9}), Counter::kUnsolicitedPacket);
 }
 
-TEST_F(TranslatorTest, FullTableRefusesASessionAndReusesFreedEntries) {
-  for (uint32_t number = 2; number <= config_.session_capacity / 2; ++number) {
-    ASSERT_TRUE(worker_.AddSession(TestFlow(number, Protocol::kUdp)));
-  }
-  const TestFlow last_flow(1000, Protocol::kUdp);
-  EXPECT_FALSE(worker_.AddSession(last_flow));
+TEST_F(TranslatorTest, FullTableRefusesASessionAndTranslatesAllOthers) {
+  const auto get_flow = [](uint32_t number) {
+    return TestFlow(number, Protocol::kUdp, SliceId{0}, /*vm_count=*/10);
+  };
+  uint32_t end = 2;
+  while (worker_.AddSession(get_flow(end))) ++end;
+  EXPECT_GT(end, config_.session_capacity);
   EXPECT_TRUE(other_worker_.AddSession(TestFlow(1, Protocol::kUdp, SliceId{1})));
-  worker_.sessions.RemoveSession(index_);
-  EXPECT_TRUE(worker_.AddSession(last_flow));
-  ExpectTranslated(last_flow);
+  for (uint32_t number = 2; number < end; ++number) ExpectTranslated(get_flow(number));
+  for (nat::SessionId id = 1; id < end; ++id) worker_.sessions.RemoveSession(id);
+  EXPECT_TRUE(worker_.AddSession(get_flow(end)));
+  ExpectTranslated(get_flow(end));
 }
 
-TEST_F(TranslatorTest, PacketOfARemovedSessionLeavesNoTraceInTheNextSessionOfAFullTable) {
-  const TestFlow old_flow(2, Protocol::kUdp);
-  const SessionIndex old_index = *worker_.AddSession(old_flow, SessionMode::kTranslate);
-  for (uint32_t number = 3; worker_.sessions.HasFreeEntry(); ++number) {
-    ASSERT_TRUE(worker_.AddSession(TestFlow(number, Protocol::kUdp)));
-  }
-  const TestFlow new_flow(1000, Protocol::kUdp);
-  NativeFastPath cpu{tables_, 1};
-  PacketBuffer packet = old_flow.BuildInboundPacket();
-  Verdict verdict;
-  Translator(cpu, tables_.shard(), ToNanoseconds(now_), verdict)
-      .ProcessPlainPacket(packet.data(), packet.data() + packet.size());
-  ASSERT_EQ(verdict.outcome, Counter::kInboundTranslated);
-  // The CPU has not finished that packet, so it may still write to the entry.
-  worker_.sessions.RemoveSession(old_index);
-  EXPECT_EQ(worker_.AddSession(new_flow), std::nullopt);
-
-  packet = old_flow.BuildInboundPacket();
-  cpu.ProcessPlainPacket(now_, packet);  // It ends the pin.
-  const std::optional<SessionIndex> new_index = worker_.AddSession(new_flow);
-  ASSERT_EQ(new_index, old_index);
-  EXPECT_EQ(worker_.sessions.GetLastPacketTime(old_index, now_), std::nullopt);
-}
-
-TEST_F(TranslatorTest, MissingSessionsAreRateLimitedOnlyWhileTheWorkerLags) {
-  const TestFlow missing_flow(2, Protocol::kTcp);
+TEST_F(TranslatorTest, PacketsWithoutASessionAreRateLimited) {
+  const TestFlow unknown_flow(2, Protocol::kTcp);
   worker_.slice.SetComplete(false);
-  ReportReadProgress(tables_, 0, now_);
   for (uint32_t count = 0; count < kBurstSize; ++count) {
-    SendOutbound(missing_flow);
-    SendInbound(missing_flow);
+    SendOutbound(unknown_flow);
+    SendInbound(unknown_flow);
   }
-  ExpectOutcomes(missing_flow, Counter::kWorkerRateLimit, Counter::kWorkerRateLimit);
-  worker_.slice.SetHasMissingSessions(true);
-  ExpectPassedToWorker(missing_flow);
-  ReportReadProgress(tables_, 0, now_ - 6ms);
-  ExpectOutcomes(missing_flow, Counter::kWorkerRateLimit, Counter::kWorkerRateLimit);
+  ExpectOutcomes(unknown_flow, Counter::kWorkerRateLimit, Counter::kWorkerRateLimit);
 }
 
 TEST_F(TranslatorTest, EchoSumsTheRoundsOfAllCpus) {
@@ -480,7 +454,7 @@ TEST_F(TranslatorTest, DatagramCopyNeedsACommitThatPrecedesItByTheMargin) {
   const TestFlow flow(2, Protocol::kUdp);
   const Buffer copy = flow.EncapsulateCopy(flow.BuildOutboundPacket(), kAgeUs);
   EXPECT_EQ(Process(copy).outcome, Counter::kPassedToWorker);  // Another slice may have the flow.
-  const SessionIndex index = *worker_.AddSession(flow);
+  const nat::SessionId index = *worker_.AddSession(flow);
   EXPECT_EQ(Process(copy).outcome, Counter::kUnusableCopy);
   const uint64_t last_time_ns =
       ToNanoseconds(now_ - kAgeUs * 1us) - GetCopyCommitMarginNs(config_.max_packet_age / 1ns);

@@ -5,15 +5,17 @@
 namespace shardnat::fastpath {
 
 VmWriter::VmWriter(const TableSet& tables, uint32_t worker_index, Locator locate_vm)
-    : entries_(tables.GetTable<VmEntry>()),
+    : tables_(tables),
+      entries_(tables.GetTable<VmEntry>()),
       indexes_(entries_.size(), worker_index, tables.settings().worker_count),
       locate_vm_(std::move(locate_vm)) {}
 
 std::optional<uint32_t> VmWriter::AddReference(VmId vm) {
   auto usage = usages_.find(vm);
   if (usage == usages_.end()) {
-    const std::optional<uint32_t> index = indexes_.TakeIndex();
-    if (!index) return std::nullopt;
+    const std::optional<uint32_t> index = indexes_.PeekIndex();
+    if (!index || !tables_.ProvideEntry<VmEntry>(*index)) return std::nullopt;
+    indexes_.TakeIndex();
     usage = usages_.emplace(vm, Usage{.index = *index}).first;
     WriteLocation(vm, *index);
   }

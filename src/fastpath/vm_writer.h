@@ -11,8 +11,8 @@
 
 namespace shardnat::fastpath {
 
-// Keeps a VmEntry for each VM that has a session of one worker in the fast path.
-class VmWriter {
+// Keeps a VmEntry for each VM that has a session on one worker.
+class VmWriter final : public nat::VmRegistry {
  public:
   // Returns a location that is not `is_known` if the worker has no attachment of the VM.
   using Locator = std::function<VmLocation(VmId)>;
@@ -20,8 +20,8 @@ class VmWriter {
   VmWriter(const TableSet& tables, uint32_t worker_index, Locator locate_vm);
 
   // Returns the index of the VM's entry, or nullopt if the table is full.
-  std::optional<uint32_t> AddReference(VmId vm);
-  void RemoveReference(uint32_t vm_index);
+  std::optional<uint32_t> AddReference(VmId vm) override;
+  void RemoveReference(uint32_t vm_index) override;
   bool HasReference(VmId vm) const { return usages_.contains(vm); }
 
   // These ask the locator again: after a move or a detach, and after a change of keys.
@@ -34,7 +34,7 @@ class VmWriter {
   // `handle_delivery` for each VM to which the fast path has delivered since its previous visit.
   static constexpr Duration kScanPeriod = 100ms;
   void ScanEntries(Time now, absl::FunctionRef<void(const tunnel::AttachmentId&)> handle_delivery);
-  bool HasRoom() const { return indexes_.HasReserve(); }
+  bool HasRoom() const override { return indexes_.HasReserve(); }
 
  private:
   struct Usage {
@@ -45,6 +45,7 @@ class VmWriter {
   void WriteLocation(VmId vm, uint32_t index);
   void WriteRelay(VmEntry& entry) const;
 
+  TableSet tables_;
   std::span<VmEntry> entries_;
   IndexPool indexes_;
   Locator locate_vm_;

@@ -152,7 +152,7 @@ class HostAgentTest : public testing::Test, DatagramSender, EventSink, VmPacketS
                      query, Type::kDelivery);
   }
   void SendRedirect(SliceId slice) {
-    const fastpath::Binding& binding = flow_.binding;
+    const fastpath::TestBinding& binding = flow_.binding;
     const tunnel::Redirect redirect{flow_.attachment.vm,
                                     binding.remote_address,
                                     binding.inside_port,
@@ -505,7 +505,7 @@ TEST_F(HostAgentTest, IdleHostFollowsTheMapAndRedirects) {
   SetMap(*placement::CreateNextMap(*map_, placement::MakeSlices(2)));
   RunFor(1100ms);
   EXPECT_EQ(agent_->GetStatus().map_version, 2);
-  const fastpath::Binding& binding = flow_.binding;
+  const fastpath::TestBinding& binding = flow_.binding;
   SendFromVm(flow_.BuildOutboundPacket());
   TakePackets();
   SendRedirect(SliceId{7});

@@ -25,8 +25,7 @@ class CheckpointSchedule {
   using RecordWriter = absl::FunctionRef<uint64_t(std::span<const SessionId>)>;
 
   // Batches are logged `batch_phase` after the multiples of kCheckpointBatchInterval.
-  CheckpointSchedule(Arena& arena, SessionId id_limit, Duration batch_phase)
-      : changed_ids_(arena, id_limit), batch_phase_(batch_phase) {}
+  explicit CheckpointSchedule(Duration batch_phase) : batch_phase_(batch_phase) {}
 
   void AddSession(Time now, SessionId id) {
     if (changed_ids_.IsEmpty()) next_batch_time_ = now + kCheckpointDelay;

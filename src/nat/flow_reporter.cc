@@ -11,12 +11,12 @@ constexpr Duration kActiveReportBatchInterval = 10ms;
 }  // namespace
 
 FlowReporter::FlowReporter(const SessionStore& store, const SessionLifetimes& lifetimes,
-                           FlowEventSink* sink, Time now)
+                           FlowEventSink* sink, Ipv4Prefix prefix, Time now)
     : store_(store),
       lifetimes_(lifetimes),
       sink_(sink),
       next_active_report_time_(sink == nullptr ? kNever : now + kActiveReportInterval),
-      coverage_{store.GetPortSpace().GetPrefix(), now, kNever},
+      coverage_{prefix, now, kNever},
       next_coverage_report_time_(sink == nullptr ? kNever : now) {}
 
 void FlowReporter::ReportEvent(Time now, FlowEvent::Kind kind, const Session& session,

@@ -18,7 +18,7 @@ class FlowReporter {
  public:
   // `sink` may be null. All three must outlive the reporter.
   FlowReporter(const SessionStore& store, const SessionLifetimes& lifetimes, FlowEventSink* sink,
-               Time now);
+               Ipv4Prefix prefix, Time now);
 
   void ReportEvent(Time now, FlowEvent::Kind kind, const Session& session, bool is_owner);
   // The record at `position` causes the following events. 0 stands for a committed record.

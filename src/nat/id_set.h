@@ -2,26 +2,23 @@
 
 #include <cstdint>
 #include <span>
-
-#include "nat/arena.h"
+#include <vector>
 
 namespace shardnat::nat {
 
 // A set of dense ids in one bit each, which is emptied in round-robin order.
 class IdSet {
  public:
-  IdSet(Arena& arena, uint32_t id_limit)
-      : words_(arena.AllocateArray<uint64_t>(id_limit / kBitsPerWord + 1)) {}
-
   bool IsEmpty() const { return id_count_ == 0; }
   size_t GetSize() const { return id_count_; }
   void InsertId(uint32_t id) {
+    if (id / kBitsPerWord >= words_.size()) words_.resize(id / kBitsPerWord + 1);
     uint64_t& word = words_[id / kBitsPerWord];
     id_count_ += (word & GetMask(id)) == 0;
     word |= GetMask(id);
-    if (id / kBitsPerWord >= word_count_) word_count_ = id / kBitsPerWord + 1;
   }
   void EraseId(uint32_t id) {
+    if (id / kBitsPerWord >= words_.size()) return;
     uint64_t& word = words_[id / kBitsPerWord];
     id_count_ -= (word & GetMask(id)) != 0;
     word &= ~GetMask(id);
@@ -33,8 +30,7 @@ class IdSet {
   static constexpr uint32_t kBitsPerWord = 64;
   static constexpr uint64_t GetMask(uint32_t id) { return uint64_t{1} << id % kBitsPerWord; }
 
-  std::span<uint64_t> words_;
-  uint32_t word_count_ = 0;  // The words from this index up have never been used.
+  std::vector<uint64_t> words_;
   uint32_t id_count_ = 0;
   uint32_t next_id_ = 0;
 };

@@ -9,8 +9,7 @@ namespace {
 using ::testing::ElementsAre;
 
 TEST(IdSetTest, ReinsertedIdsDoNotStarveOthers) {
-  Arena arena;
-  IdSet ids(arena, 1000);
+  IdSet ids;
   const auto take_two_ids = [&] {
     std::vector<uint32_t> buffer(2);
     buffer.resize(ids.TakeIds(buffer).size());

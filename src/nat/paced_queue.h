@@ -11,8 +11,7 @@ namespace shardnat::nat {
 class PacedQueue {
  public:
   // `store` must outlive the queue.
-  PacedQueue(const SessionStore& store, Arena& arena)
-      : store_(store), ids_(arena, store.GetPortSpace().GetPortCount() + 1) {}
+  explicit PacedQueue(const SessionStore& store) : store_(store) {}
 
   void InsertSession(const Session& session) { ids_.InsertId(store_.GetId(session)); }
   void EraseSession(SessionId id) { ids_.EraseId(id); }

@@ -32,10 +32,13 @@ void PacketTracker::TrackPacket(Time now, Session& session, const packet::Packet
                                 Direction direction) {
   const Tick tick = ToTick(now);
   if (direction == Direction::kOutbound) {
-    if (reachability_.GetQueryCount(session) != 0) logger_.ScheduleCheckpoint(now, session);
-    const bool has_missed_query = reachability_.HasMissedQuery(session);
-    reachability_.RecordContact(tick, session);
-    if (has_missed_query) table_.MirrorSession(session);
+    if (session.query_count != 0) logger_.ScheduleCheckpoint(now, session);
+    const bool has_missed_query = ReachabilityChecks::HasMissedQuery(session);
+    ReachabilityChecks::RecordContact(tick, session);
+    if (has_missed_query) {
+      table_.PublishSession(session);
+      logger_.LogUpdate(now, session);  // After a takeover the old count would drop replies.
+    }
   }
   if (packet.kind == packet::PacketKind::kIcmpError) return;  // RFC 5508 REQ-6.
   AdoptIfOutdated(now, session);
@@ -65,14 +68,15 @@ void PacketTracker::AdoptIfOutdated(Time now, Session& session) {
 void PacketTracker::ChangeIdleState(Time now, Session& session, IdleState state) {
   lifetimes_.SetIdleState(session, state);
   session.is_expiring = false;
-  table_.MirrorSession(session);
-  table_.timers().UpdateTimer(session);
+  table_.PublishSession(session);
+  table_.UpdateTimer(session);
   logger_.LogUpdate(now, session);
 }
 
 void PacketTracker::CancelExpiry(Time now, Session& session) {
-  if (!std::exchange(session.is_expiring, false)) return;
-  table_.MirrorSession(session);
+  if (!session.is_expiring) return;
+  session.is_expiring = false;
+  table_.PublishSession(session);
   logger_.ScheduleCheckpoint(now, session);
 }
 

@@ -10,26 +10,23 @@ namespace shardnat::nat {
 class PacketTracker {
  public:
   PacketTracker(SessionTable& table, SessionLogger& logger)
-      : table_(table),
-        logger_(logger),
-        lifetimes_(table.lifetimes()),
-        reachability_(table.timers().reachability()) {}
+      : table_(table), logger_(logger), lifetimes_(table.lifetimes()) {}
 
   // Makes the unconfirmed `session` live and returns true if `packet` proves that it was in use.
   static bool ConfirmByPacket(Session& session, const packet::PacketView& packet,
                               Direction direction);
-  // See Session::NeedsRenewalFor().
+  // See NeedsRenewalFor().
   bool NeedsRenewal(Time now, Session& session, const packet::PacketView& packet) {
     AdoptIfOutdated(now, session);
-    return session.NeedsRenewalFor(packet);
+    return NeedsRenewalFor(session, packet);
   }
   // Logs the Update for which such a packet must wait.
   void StartRenewal(Time now, Session& session);
   // Call it when that Update is committed, or when a successor that lacks it would be kLagging.
   void FinishRenewal(Time now, Session& session);
   // If so, replies must be dropped, so that the session expires only after its endpoints' timeout.
-  bool IsVmUnreachable(const Session& session) const {
-    return reachability_.IsUnreachable(session);
+  static bool IsVmUnreachable(const Session& session) {
+    return ReachabilityChecks::IsUnreachable(session);
   }
 
   // These two refresh the idle time of the live `session`: for a packet that the worker translates,
@@ -51,7 +48,6 @@ class PacketTracker {
   SessionTable& table_;
   SessionLogger& logger_;
   SessionLifetimes& lifetimes_;
-  ReachabilityChecks& reachability_;
 };
 
 }  // namespace shardnat::nat

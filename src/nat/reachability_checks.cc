@@ -10,17 +10,9 @@ constexpr uint8_t kMaxQueryCount = kRetriesPerTimeout;
 
 }  // namespace
 
-ReachabilityChecks::ReachabilityChecks(const SessionStore& store, const SessionLifetimes& lifetimes,
-                                       Arena& arena)
-    : store_(store),
-      lifetimes_(lifetimes),
-      states_(arena.AllocateArray<State>(store.GetPortSpace().GetPortCount() + 1)),
-      queue_(store, arena) {}
-
-void ReachabilityChecks::ApplyQueryCount(Tick tick, const Session& session, uint8_t query_count) {
-  State& state = GetState(session);
-  if (query_count > state.query_count) state.tick = tick;
-  state.query_count = std::min(query_count, kMaxQueryCount);
+void ReachabilityChecks::ApplyQueryCount(Tick tick, Session& session, uint8_t query_count) {
+  if (query_count > session.query_count) session.contact_tick = tick;
+  session.query_count = std::min(query_count, kMaxQueryCount);
 }
 
 Tick ReachabilityChecks::QueueIfDue(Tick tick, const Session& session) {
@@ -33,23 +25,23 @@ Tick ReachabilityChecks::QueueIfDue(Tick tick, const Session& session) {
 }
 
 Time ReachabilityChecks::SendQueries(Time now, Tick tick,
-                                     absl::FunctionRef<void(const Session&)> send_query) {
-  return queue_.TakeSessions(now, [&](const Session& session) {
+                                     absl::FunctionRef<void(Session&)> send_query) {
+  return queue_.TakeSessions(now, [&](Session& session) {
     if (!IsDue(tick, session)) return;
-    State& state = GetState(session);
     // An outage since the last packet may lose the query too, and delays the expiry by itself.
     // A saturated worker loses answers even while the fast path translates the flow's packets.
     const bool may_have_lost_answer =
         lifetimes_.GetOutageExpiryTick(session) > lifetimes_.GetExpiryTick(session) ||
-        lifetimes_.HasOutageSince(state.tick);
-    const bool is_counted = state.query_count == 0 || !may_have_lost_answer;
-    state = {tick, std::min<uint8_t>(state.query_count + is_counted, kMaxQueryCount)};
+        lifetimes_.HasOutageSince(session.contact_tick);
+    const bool is_counted = session.query_count == 0 || !may_have_lost_answer;
+    session.contact_tick = tick;
+    session.query_count = std::min<uint8_t>(session.query_count + is_counted, kMaxQueryCount);
     send_query(session);
   });
 }
 
-bool ReachabilityChecks::IsUnreachable(const Session& session) const {
-  return GetQueryCount(session) == kMaxQueryCount;
+bool ReachabilityChecks::IsUnreachable(const Session& session) {
+  return session.query_count == kMaxQueryCount;
 }
 
 Tick ReachabilityChecks::GetRetryInterval(const Session& session) const {
@@ -57,14 +49,13 @@ Tick ReachabilityChecks::GetRetryInterval(const Session& session) const {
 }
 
 Tick ReachabilityChecks::GetCheckInterval(const Session& session) const {
-  if (GetQueryCount(session) != 0) return GetRetryInterval(session);
+  if (session.query_count != 0) return GetRetryInterval(session);
   return ToTickCount(lifetimes_.GetIdleTimeout(session)) / 4 + 1;
 }
 
 bool ReachabilityChecks::IsDue(Tick tick, const Session& session) const {
-  const State& state = GetState(session);
-  if (state.query_count == 0) {
-    return session.last_packet_tick > state.tick + 2 * GetRetryInterval(session);
+  if (session.query_count == 0) {
+    return session.last_packet_tick > session.contact_tick + 2 * GetRetryInterval(session);
   }
   return tick >= GetCheckTick(session);
 }

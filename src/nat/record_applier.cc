@@ -22,7 +22,7 @@ void RecordApplier::CommitAppliedRecords(uint64_t position) {
   while (!applied_creates_.empty() && applied_creates_.front().position <= position) {
     Session& session = *table_.GetSession(applied_creates_.front().id);
     session.status = SessionStatus::kLive;
-    table_.MirrorSession(session);
+    table_.PublishSession(session);
     applied_creates_.pop_front();
   }
 }
@@ -34,20 +34,22 @@ void RecordApplier::AwaitAppliedCommit(Session& session) {
 }
 
 void RecordApplier::PrefetchRecords(std::span<const Bytes> records) const {
-  PrefetchBatch<uint64_t> new_flow_hashes;
-  PrefetchBatch<PortIndex> bound_ports, updated_ports, released_ports;
-  const auto add_port = [&](PrefetchBatch<PortIndex>& ports, Endpoint endpoint) {
-    if (table_.GetPortSpace().Contains(endpoint))
-      ports.push_back(table_.GetPortSpace().ToIndex(endpoint));
-  };
+  const PortSpace& ports = table_.GetPortSpace();
+  PrefetchBatch<SessionId> removed_ids;
   const auto add_entry = [&]<typename Entry>(const Entry& entry) {
     if constexpr (requires { entry.binding; }) {
-      add_port(bound_ports, entry.binding.public_endpoint);
-      new_flow_hashes.push_back(table_.HashFlow(entry.binding.flow));
-      table_.mirror().PrefetchBinding(entry.binding.flow, entry.binding.public_endpoint);
-    } else if constexpr (requires { entry.public_endpoint; }) {
-      add_port(std::is_same_v<Entry, UpdateRecord> ? updated_ports : released_ports,
-               entry.public_endpoint);
+      const Endpoint endpoint = entry.binding.public_endpoint;
+      table_.PrefetchSession(entry.binding.id);
+      table_.PrefetchFlow(entry.binding.flow);
+      table_.PrefetchEndpoint(endpoint);
+      if (ports.Contains(endpoint)) table_.ports().PrefetchState(ports.ToIndex(endpoint));
+    } else if constexpr (std::is_same_v<Entry, UpdateRecord>) {
+      table_.PrefetchSession(entry.id);
+    } else if constexpr (std::is_same_v<Entry, DeleteRecord>) {
+      removed_ids.push_back(entry.id);
+    } else if constexpr (std::is_same_v<Entry, QuarantineRecord>) {
+      const Endpoint endpoint = entry.public_endpoint;
+      if (ports.Contains(endpoint)) table_.ports().PrefetchQuarantine(ports.ToIndex(endpoint));
     }
     return absl::OkStatus();
   };
@@ -55,21 +57,6 @@ void RecordApplier::PrefetchRecords(std::span<const Bytes> records) const {
     while (!bytes.empty() && DecodeRecord(bytes, add_entry).ok()) continue;
   }
 
-  for (const PortIndex port : bound_ports) {
-    table_.PrefetchIdByPort(port);
-    table_.ports().PrefetchState(port);
-  }
-  for (const uint64_t hash : new_flow_hashes) table_.PrefetchChain(hash);
-  for (const PortIndex port : updated_ports) {
-    const SessionId id = table_.GetIdByPort(port);
-    table_.PrefetchSession(id);
-    table_.mirror().PrefetchSession(id);
-  }
-  PrefetchBatch<SessionId> removed_ids;
-  for (const PortIndex port : released_ports) {
-    removed_ids.push_back(table_.GetIdByPort(port));
-    table_.ports().PrefetchQuarantine(port);
-  }
   table_.PrefetchRemovals(removed_ids);
 }
 
@@ -85,13 +72,25 @@ absl::StatusOr<Session*> RecordApplier::FindByBinding(const Binding& binding) co
     return MakeInvalidArgument("session record has the unsupported protocol {}",
                                ToNumber(binding.flow.protocol));
   }
-  Session* session = table_.FindByPublicEndpoint(binding.public_endpoint);
-  if (session != table_.FindByFlow(binding.flow) ||
+  if (binding.id == 0 || binding.id >= kSessionIdLimit) {
+    return MakeInvalidArgument("session record has the id {}, expected 1 to {}", binding.id,
+                               kSessionIdLimit - 1);
+  }
+  Session* session = table_.GetSession(binding.id);
+  if (session != table_.FindByPublicEndpoint(binding.public_endpoint) ||
+      session != table_.FindByFlow(binding.flow) ||
       (session != nullptr && session->vm != binding.vm)) {
     return MakeFailedPrecondition("the binding of {} to {} conflicts with an existing session",
                                   ToString(binding.public_endpoint), ToString(binding.flow));
   }
   return session;
+}
+
+absl::StatusOr<Session*> RecordApplier::AddSession(Time now, const CreateRecord& record) {
+  if (Session* session = table_.AddSession(now, record, SessionStatus::kLive)) return session;
+  return MakeError(absl::StatusCode::kResourceExhausted,
+                   "the session of {} exceeds fast_path.session_capacity or fast_path.vm_capacity",
+                   ToString(record.binding.public_endpoint));
 }
 
 absl::Status RecordApplier::ApplyEntry(Time now, const CreateRecord& record) {
@@ -100,9 +99,10 @@ absl::Status RecordApplier::ApplyEntry(Time now, const CreateRecord& record) {
     return MakeFailedPrecondition("the Create of {} repeats an existing session",
                                   ToString(record.binding.public_endpoint));
   }
-  Session& session = table_.AddSession(now, record, SessionStatus::kLive);
+  ASSIGN_OR_RETURN(Session* const added, AddSession(now, record));
+  Session& session = *added;
   AwaitAppliedCommit(session);
-  table_.MirrorSession(session);
+  table_.PublishSession(session);
   table_.ReportFlowEvent(now, FlowEvent::Kind::kCreated, session);
   return absl::OkStatus();
 }
@@ -110,37 +110,38 @@ absl::Status RecordApplier::ApplyEntry(Time now, const CreateRecord& record) {
 absl::Status RecordApplier::ApplyEntry(Time now, const SessionRecord& record) {
   // It exists if both the log and the snapshot had it, or if the owner repeats it as unconfirmed.
   ASSIGN_OR_RETURN(Session* const existing, FindByBinding(record.binding));
-  Session& session = existing != nullptr
-                         ? *existing
-                         : table_.AddSession(now, {record.binding}, SessionStatus::kLive);
+  if (existing == nullptr) RETURN_IF_ERROR(AddSession(now, {record.binding}).status());
+  Session& session = *table_.GetSession(record.binding.id);
   if (existing == nullptr || session.status == SessionStatus::kUnconfirmed) {
     session.status = SessionStatus::kLive;
     AwaitAppliedCommit(session);
   }
   table_.lifetimes().ApplyHistory(now, session, record);
   table_.ApplyProgress(now, session, record.progress);
-  table_.MirrorSession(session);
+  table_.PublishSession(session);
   if (existing == nullptr) table_.ReportFlowEvent(now, FlowEvent::Kind::kActive, session);
   return absl::OkStatus();
 }
 
 absl::Status RecordApplier::ApplyEntry(Time now, const UpdateRecord& record) {
-  if (Session* session = table_.FindByPublicEndpoint(record.public_endpoint)) {
+  if (Session* session = table_.GetSession(record.id)) {
     table_.ApplyProgress(now, *session, record.progress);
-    table_.timers().reachability().ApplyQueryCount(table_.clock().ToTick(now), *session,
-                                                   record.progress.query_count);
-    table_.MirrorSession(*session);
+    ReachabilityChecks::ApplyQueryCount(table_.clock().ToTick(now), *session,
+                                        record.progress.query_count);
+    table_.PublishSession(*session);
   }
   return absl::OkStatus();
 }
 
 absl::Status RecordApplier::ApplyEntry(Time now, const DeleteRecord& record) {
   RETURN_IF_ERROR(ValidatePublicEndpoint(record.public_endpoint));
-  Session* session = table_.FindByPublicEndpoint(record.public_endpoint);
+  Session* session = table_.GetSession(record.id);
+  if (session == nullptr) session = table_.FindByPublicEndpoint(record.public_endpoint);
   if (session == nullptr) {
     table_.ports().AddNewestRelease({table_.GetPortSpace().ToIndex(record.public_endpoint),
                                      record.tenant, record.remote, table_.clock().ToTick(now)});
-  } else if (session->tenant == record.tenant && session->GetRemoteEndpoint() == record.remote) {
+  } else if (session->GetPublicEndpoint() == record.public_endpoint &&
+             session->tenant == record.tenant && session->GetRemoteEndpoint() == record.remote) {
     if (session->status == SessionStatus::kPending) {  // The commit notice is late.
       std::erase_if(applied_creates_,
                     [&](const auto& change) { return change.id == table_.GetId(*session); });
@@ -171,13 +172,21 @@ absl::Status RecordApplier::ApplyEntry(Time now, const FullQuarantineRecord& rec
 
 absl::Status RecordApplier::ApplyEntry(Time /*now*/, const SnapshotStartRecord& record) {
   const SnapshotStartRecord local = table_.DescribeSnapshotStart();
-  if (record.first_port == local.first_port && record.last_port == local.last_port) {
-    table_.ReserveFlowIndex(record.session_count);
-    return absl::OkStatus();
+  if (record.first_port != local.first_port || record.last_port != local.last_port) {
+    return MakeFailedPrecondition("the owner's port range {}-{} differs from this shard's, {}-{}",
+                                  record.first_port, record.last_port, local.first_port,
+                                  local.last_port);
   }
-  return MakeFailedPrecondition("the owner's port range {}-{} differs from this shard's, {}-{}",
-                                record.first_port, record.last_port, local.first_port,
-                                local.last_port);
+  const int64_t room =
+      std::max<int64_t>(table_.GetSnapshotRoom() + local.session_count + replaced_count_, 0);
+  if (record.session_count > room) {
+    return MakeError(
+        absl::StatusCode::kResourceExhausted,
+        "the snapshot has {} sessions, and fast_path.session_capacity leaves room for {}",
+        record.session_count, room);
+  }
+  table_.ReserveCapacity(record.session_count);
+  return absl::OkStatus();
 }
 
 }  // namespace shardnat::nat

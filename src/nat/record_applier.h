@@ -14,6 +14,9 @@ class RecordApplier {
  public:
   explicit RecordApplier(SessionTable& table) : table_(table) {}
 
+  // A snapshot may also use the capacity of the `session_count` sessions that it will replace.
+  void SetReplacedCount(uint32_t session_count) { replaced_count_ = session_count; }
+
   // Applies a log record or a snapshot chunk, in the order in which the owner produced them. A
   // session that it adds is pending until the commit of `position`, or live at once if that is 0.
   absl::Status ApplyRecord(Time now, Bytes bytes, uint64_t position = 0);
@@ -31,6 +34,7 @@ class RecordApplier {
   absl::Status ValidatePublicEndpoint(Endpoint endpoint) const;
   // Returns the session that has `binding`, or null if it can be added.
   absl::StatusOr<Session*> FindByBinding(const Binding& binding) const;
+  absl::StatusOr<Session*> AddSession(Time now, const CreateRecord& record);
   void AwaitAppliedCommit(Session& session);
   absl::Status ApplyEntry(Time now, const CreateRecord& record);
   absl::Status ApplyEntry(Time now, const SessionRecord& record);
@@ -41,6 +45,7 @@ class RecordApplier {
   absl::Status ApplyEntry(Time now, const SnapshotStartRecord& record);
 
   SessionTable& table_;
+  uint32_t replaced_count_ = 0;
   std::deque<AppliedCreate> applied_creates_;  // The pending sessions.
   uint64_t apply_position_ = 0;                // Of the current ApplyRecord().
 };

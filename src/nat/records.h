@@ -20,7 +20,7 @@ namespace shardnat::nat {
 
 // The type bytes from this value up are free for other records in the same log.
 inline constexpr uint8_t kRecordTypeLimit = 64;
-inline constexpr size_t kMaxEncodedRecordSize = 64;
+inline constexpr size_t kMaxEncodedRecordSize = 72;
 
 // Each record's VisitFields() lists its fields in wire order, for both encoding and decoding.
 
@@ -29,13 +29,14 @@ constexpr void VisitNumber(tunnel::ConnectionNumber& number, auto visit) {
 }
 
 struct Binding {
+  SessionId id = 0;
   Endpoint public_endpoint;
   packet::FlowKey flow;
   VmId vm{};
   SliceId referrer = kNoReferrer;
 
   constexpr void VisitFields(auto visit) {
-    visit(public_endpoint, flow.tenant, flow.protocol, flow.inside, flow.remote, vm, referrer);
+    visit(id, public_endpoint, flow.tenant, flow.protocol, flow.inside, flow.remote, vm, referrer);
   }
 };
 
@@ -69,11 +70,11 @@ struct CreateRecord {
 
 // Logged at once for a change of the state or the number, and otherwise as a checkpoint.
 struct UpdateRecord {
-  Endpoint public_endpoint;
+  SessionId id = 0;
   FlowProgress progress;
 
   constexpr void VisitFields(auto visit) {
-    visit(public_endpoint);
+    visit(id);
     progress.VisitFields(visit);
   }
 };
@@ -93,11 +94,12 @@ struct SessionRecord {
 
 // Has what the quarantine needs, because a learner may not have received the session.
 struct DeleteRecord {
+  SessionId id = 0;
   Endpoint public_endpoint;
   TenantId tenant{};
   Endpoint remote;
 
-  constexpr void VisitFields(auto visit) { visit(public_endpoint, tenant, remote); }
+  constexpr void VisitFields(auto visit) { visit(id, public_endpoint, tenant, remote); }
 };
 
 // A Delete from before the snapshot. A snapshot lists them from the newest to the oldest.
@@ -117,11 +119,11 @@ struct FullQuarantineRecord {
   constexpr void VisitFields(auto visit) { visit(remaining_ticks); }
 };
 
-// Starts a snapshot, so that a replica with another port range refuses it.
+// Starts a snapshot, so that a replica with another port range or too little room refuses it.
 struct SnapshotStartRecord {
   uint16_t first_port = 0;
   uint16_t last_port = 0;
-  uint32_t session_count = 0;  // Only a hint for the size of the flow index.
+  uint32_t session_count = 0;
 
   constexpr void VisitFields(auto visit) { visit(first_port, last_port, session_count); }
 };

@@ -22,58 +22,52 @@ SessionExpiry::SessionExpiry(SessionTable& table, SessionLogger& logger, PacketT
       tracker_(tracker),
       lifetimes_(table.lifetimes()),
       timers_(table.timers()),
-      backlog_phase_(backlog_phase),
-      announcement_positions_(
-          table.GetArena().AllocateArray<uint64_t>(table.GetPortSpace().GetPortCount() + 1)) {}
+      backlog_phase_(backlog_phase) {}
 
 void SessionExpiry::SetTimeoutPolicy(const TimeoutPolicy& policy) {
   if (lifetimes_.SetTimeoutPolicy(policy)) timers_.FireAllEarly();
 }
 
 void SessionExpiry::StartOwning() {
-  first_position_ = last_announcement_position_ + 1;
-  reported_position_ = 0;
+  announcement_indexes_.clear();
+  last_announcement_index_ = reported_index_ = 0;
   timers_.FireAllEarly();
 }
 
 Time SessionExpiry::RunTimers(Time now, VmProber& prober) {
   const TickClock& clock = table_.clock();
   const Tick tick = clock.ToTick(now);
-  const bool is_scanning = table_.vm_index().ContinueScans([&](SessionId id) {
-    if (table_.GetSession(id)->status != SessionStatus::kDeleting) timers_.SetTimer(id, tick);
+  const Time scan_time = detach_scan_.Poll(now, [&](Session& session) {
+    if (session.status != SessionStatus::kDeleting) timers_.SetTimer(session, tick);
   });
-  if (IsLogBacklogged()) return is_scanning ? now : kNever;
-
-  const auto handle_timers = [&](std::span<const SessionId> ids) {
-    table_.PrefetchSessions(ids);
-    for (const SessionId id : ids) HandleTimer(now, tick, *table_.GetSession(id), prober);
-  };
+  if (IsLogBacklogged()) return scan_time;
+  const auto handle_timer = [&](Session& session) { HandleTimer(now, tick, session, prober); };
   // One tick's work is spread over the tick, so that it delays no packet by much.
   const double elapsed_fraction = ToSeconds(now - clock.ToTime(tick)) / ToSeconds(kTickDuration);
-  if (now >= next_step_time_ && timers_.FireDueTimers(tick, handle_timers, elapsed_fraction)) {
+  if (now >= next_step_time_ && timers_.FireDueTimers(tick, handle_timer, elapsed_fraction)) {
     next_step_time_ = GetNextMultiple(
         now, kTickStepInterval, elapsed_fraction > kMaxSharedStepFraction ? backlog_phase_ : 0s);
   }
-  if (is_scanning) return now;
-  return std::max({clock.ToTime(timers_.GetNextDeadline()), next_step_time_, now});
+  return std::min(scan_time,
+                  std::max({clock.ToTime(timers_.GetNextDeadline()), next_step_time_, now}));
 }
 
 Time SessionExpiry::SendQueries(Time now, VmProber& prober) {
-  const auto send_query = [&](const Session& session) {
+  const auto send_query = [&](Session& session) {
     logger_.ScheduleCheckpoint(now, session);
-    table_.MirrorSession(session);
+    table_.PublishSession(session);
     prober.SendReachabilityQuery(session, /*idle_duration=*/0s);
   };
-  return timers_.reachability().SendQueries(now, table_.clock().ToTick(now), send_query);
+  return table_.reachability().SendQueries(now, table_.clock().ToTick(now), send_query);
 }
 
 void SessionExpiry::AddToBacklog(uint64_t log_index) {
-  last_announcement_position_ = ToPosition(log_index);
+  last_announcement_index_ = log_index;
   ++uncommitted_announcement_count_;
 }
 
 bool SessionExpiry::IsLogBacklogged() {
-  if (ToPosition(logger_.GetCommitIndex()) >= last_announcement_position_) {
+  if (logger_.GetCommitIndex() >= last_announcement_index_) {
     uncommitted_announcement_count_ = 0;
   }
   return logger_.uncommitted_deletes().size() + uncommitted_announcement_count_ >=
@@ -89,31 +83,32 @@ bool SessionExpiry::IsVmDetached(Time now, const Session& session) const {
 void SessionExpiry::HandleTimer(Time now, Tick tick, Session& session, VmProber& prober) {
   const SessionId id = table_.GetId(session);
   tracker_.AdoptIfOutdated(now, session);
-  if (session.status != SessionStatus::kLive) return timers_.SetTimer(id, tick + 1);
+  if (session.status != SessionStatus::kLive) return timers_.SetTimer(session, tick + 1);
   if (session.has_ended || IsVmDetached(now, session)) {
     const uint64_t log_index = logger_.EndSession(now, session);
     if (session.status == SessionStatus::kLive && log_index != 0) AddToBacklog(log_index);
     return;
   }
-  if (const std::optional<Time> time = table_.mirror().ReadLastPacketTime(now, id)) {
+  if (const std::optional<Time> time = ReadLastPacketTime(now, session)) {
     tracker_.TrackActivity(now, session, *time);
   }
 
   const Tick expiry_tick =
       std::max(lifetimes_.GetExpiryTick(session), lifetimes_.GetOutageExpiryTick(session));
   if (expiry_tick > tick + kExpiryNoticeTickCount ||
-      (session.is_expiring && announcement_positions_[id] < first_position_)) {
+      (session.is_expiring && !announcement_indexes_.contains(id))) {
     tracker_.CancelExpiry(now, session);
   }
-  const Tick due_tick = expiry_tick - SessionTimers::GetNoticeTickCount(session);
+  if (!session.is_expiring) announcement_indexes_.erase(id);
+  const Tick due_tick = expiry_tick - (session.is_expiring ? 0 : kExpiryNoticeTickCount);
   if (due_tick > tick) {
-    const Tick next_tick = std::min(due_tick, timers_.reachability().QueueIfDue(tick, session));
-    timers_.SetTimer(id, std::max(next_tick, tick + 1));
+    const Tick next_tick = std::min(due_tick, table_.reachability().QueueIfDue(tick, session));
+    timers_.SetTimer(session, std::max(next_tick, tick + 1));
   } else if (due_tick != expiry_tick) {
     AnnounceExpiry(now, session, prober);
-    timers_.SetTimer(id, std::max(expiry_tick, tick + kMinNoticeTickCount));
+    timers_.SetTimer(session, std::max(expiry_tick, tick + kMinNoticeTickCount));
   } else if (!IsBuddyActivityKnown(session)) {
-    timers_.SetTimer(id, tick + 1);
+    timers_.SetTimer(session, tick + 1);
   } else if (lifetimes_.GetOverdueExpiryTick(session) > tick) {
     tracker_.ChangeIdleState(now, session, IdleState::kOverdue);
   } else {
@@ -123,9 +118,9 @@ void SessionExpiry::HandleTimer(Time now, Tick tick, Session& session, VmProber&
 
 void SessionExpiry::AnnounceExpiry(Time now, Session& session, VmProber& prober) {
   session.is_expiring = true;
-  table_.MirrorSession(session);
+  table_.PublishSession(session);
   AddToBacklog(logger_.LogUpdate(now, session));
-  announcement_positions_[table_.GetId(session)] = last_announcement_position_;
+  announcement_indexes_[table_.GetId(session)] = last_announcement_index_;
   if (lifetimes_.CanOutageDelayExpiry()) {
     prober.SendReachabilityQuery(session,
                                  std::max(lifetimes_.GetIdleDuration(now, session), kTickDuration));
@@ -133,12 +128,13 @@ void SessionExpiry::AnnounceExpiry(Time now, Session& session, VmProber& prober)
 }
 
 bool SessionExpiry::IsBuddyActivityKnown(const Session& session) const {
-  return announcement_positions_[table_.GetId(session)] <= reported_position_;
+  return announcement_indexes_.at(table_.GetId(session)) <= reported_index_;
 }
 
 void SessionExpiry::DeleteAfterLeases(Tick tick, Session& session) {
   const Tick lease_end_tick = lifetimes_.GetDeposedLeaseEndTick(session);
-  if (lease_end_tick > tick) return timers_.SetTimer(table_.GetId(session), lease_end_tick);
+  if (lease_end_tick > tick) return timers_.SetTimer(session, lease_end_tick);
+  announcement_indexes_.erase(table_.GetId(session));
   logger_.Delete(session);
 }
 

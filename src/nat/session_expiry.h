@@ -3,7 +3,9 @@
 #include <cstdint>
 #include <span>
 
+#include "absl/container/btree_map.h"
 #include "nat/detach_history.h"
+#include "nat/detach_scan.h"
 #include "nat/packet_tracker.h"
 
 namespace shardnat::nat {
@@ -29,22 +31,20 @@ class SessionExpiry {
   // The sessions that `detaches` have ended expire. It must outlive this object.
   void SetDetachHistory(const DetachHistory& detaches) { detaches_ = &detaches; }
   // Call it when a detach of `vm` takes effect. A new owner checks all sessions by itself.
-  void HandleDetach(VmId vm) { table_.vm_index().QueueScan(vm); }
+  void HandleDetach(VmId vm) { detach_scan_.QueueVm(vm); }
   // Applies to existing sessions too. Every timeout must be valid.
   void SetTimeoutPolicy(const TimeoutPolicy& policy);
 
   void StartOwning();
   // The tracker has got the buddy's whole activity up to a time at which the log was committed up
   // to `commit_index`. No session expires without such a report.
-  void RecordBuddyReport(uint64_t commit_index) { reported_position_ = ToPosition(commit_index); }
+  void RecordBuddyReport(uint64_t commit_index) { reported_index_ = commit_index; }
   // Does a bounded amount of work and returns the time of the next call.
   Time RunTimers(Time now, VmProber& prober);
   // Likewise, for the queries that the timers have queued.
   Time SendQueries(Time now, VmProber& prober);
 
  private:
-  // Orders the announcements of all ownerships.
-  uint64_t ToPosition(uint64_t log_index) const { return first_position_ + log_index; }
   void AddToBacklog(uint64_t log_index);  // Of an Update.
   bool IsLogBacklogged();
   bool IsVmDetached(Time now, const Session& session) const;
@@ -62,11 +62,13 @@ class SessionExpiry {
   const Duration backlog_phase_;
   Time next_step_time_ = Time::min();
 
-  std::span<uint64_t> announcement_positions_;  // By session.
-  uint64_t first_position_ = 0;                 // Of this ownership.
-  uint64_t last_announcement_position_ = 0;
+  DetachScan detach_scan_{table_};
+  // The log index of each announcement of this ownership, until the next timer that finds the
+  // session no longer expiring.
+  absl::btree_map<SessionId, uint64_t> announcement_indexes_;
+  uint64_t last_announcement_index_ = 0;
   size_t uncommitted_announcement_count_ = 0;  // An upper bound.
-  uint64_t reported_position_ = 0;
+  uint64_t reported_index_ = 0;
 };
 
 }  // namespace shardnat::nat

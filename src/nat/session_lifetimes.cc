@@ -4,13 +4,10 @@ namespace shardnat::nat {
 
 using packet::Protocol;
 
-SessionLifetimes::SessionLifetimes(const SessionStore& store, Arena& arena,
-                                   const Settings& settings, TickClock clock)
-    : store_(store),
-      clock_(clock),
+SessionLifetimes::SessionLifetimes(const Settings& settings, TickClock clock)
+    : clock_(clock),
       timeout_policy_{settings.timeouts},
-      outage_extension_(settings.outage_extension),
-      history_(arena.AllocateArray<History>(store.GetPortSpace().GetPortCount() + 1)) {}
+      outage_extension_(settings.outage_extension) {}
 
 bool SessionLifetimes::SetTimeoutPolicy(const TimeoutPolicy& policy) {
   if (policy == timeout_policy_) return false;
@@ -35,16 +32,16 @@ void SessionLifetimes::SetStaleLease(Time replacement_time, Time end_time) {
 void SessionLifetimes::RecordCreation(Time now, Session& session) {
   const Tick tick = clock_.ToTick(now);
   session.last_packet_tick = std::max(tick, lagging_takeover_tick_);
-  GetHistory(session) = {.creation_tick = tick, .takeover_tick = 0, .host_outage_tick = 0};
+  session.creation_tick = tick;
 }
 
 void SessionLifetimes::SetIdleState(Session& session, IdleState state) {
-  if (state == IdleState::kOverdue) GetHistory(session).takeover_tick = GetTakeoverTick(session);
+  if (state == IdleState::kOverdue) session.takeover_tick = GetTakeoverTick(session);
   session.idle_state = state;
 }
 
 Duration SessionLifetimes::GetAge(Time now, const Session& session) const {
-  return (clock_.ToTick(now) - GetHistory(session).creation_tick) * kTickDuration;
+  return (clock_.ToTick(now) - session.creation_tick) * kTickDuration;
 }
 
 Duration SessionLifetimes::GetIdleDuration(Time now, const Session& session) const {
@@ -67,8 +64,8 @@ Tick SessionLifetimes::GetExpiryTick(const Session& session) const {
   return GetDeadlineTick(idle_start, GetIdleTimeout(session));
 }
 
-void SessionLifetimes::RecordHostOutage(const Session& session, Duration delay) {
-  Tick& tick = GetHistory(session).host_outage_tick;
+void SessionLifetimes::RecordHostOutage(Session& session, Duration delay) {
+  Tick& tick = session.host_outage_tick;
   tick =
       std::max(tick, GetLastPacketTick(session) + ToTickCount(std::min(delay, outage_extension_)));
 }
@@ -82,8 +79,7 @@ Tick SessionLifetimes::GetOutageExpiryTick(const Session& session) const {
   const Tick packet_tick = GetLastPacketTick(session);
   const Duration delay = outages_ == nullptr ? 0s : outages_->GetDelay(clock_.ToTime(packet_tick));
   const Tick idle_start = packet_tick + std::min(delay, outage_extension_) / kTickDuration;
-  return GetDeadlineTick(std::max(idle_start, GetHistory(session).host_outage_tick),
-                         GetIdleTimeout(session));
+  return GetDeadlineTick(std::max(idle_start, session.host_outage_tick), GetIdleTimeout(session));
 }
 
 Tick SessionLifetimes::GetOverdueExpiryTick(const Session& session) const {
@@ -93,8 +89,7 @@ Tick SessionLifetimes::GetOverdueExpiryTick(const Session& session) const {
 Tick SessionLifetimes::GetDeposedLeaseEndTick(const Session& session) const {
   // A lease that was granted before the session became overdue ends before the session does.
   const bool is_held_by_replaced_buddy =
-      session.idle_state != IdleState::kOverdue &&
-      GetHistory(session).creation_tick <= buddy_replacement_tick_;
+      session.idle_state != IdleState::kOverdue && session.creation_tick <= buddy_replacement_tick_;
   return std::max(GetTakeoverTick(session) + lease_tick_count_,
                   is_held_by_replaced_buddy ? stale_lease_end_tick_ : 0);
 }
@@ -117,26 +112,28 @@ FlowProgress SessionLifetimes::DescribeProgress(Time now, const Session& session
           .connection_number = session.connection_number};
 }
 
-SessionRecord SessionLifetimes::DescribeSession(Time now, const Session& session) const {
-  return {.binding = {session.GetPublicEndpoint(), session.GetFlow(), session.vm, session.referrer},
-          .progress = DescribeProgress(now, session),
-          .age = std::max<Tick>(ToTickCount(GetAge(now, session)), 1)};
+SessionRecord SessionLifetimes::DescribeSession(Time now, SessionId id,
+                                                const Session& session) const {
+  return {
+      .binding = {id, session.GetPublicEndpoint(), session.GetFlow(), session.vm, session.referrer},
+      .progress = DescribeProgress(now, session),
+      .age = std::max<Tick>(ToTickCount(GetAge(now, session)), 1)};
 }
 
 void SessionLifetimes::ApplyProgress(Time now, Session& session, const FlowProgress& progress) {
   session.idle_state = progress.idle_state;
   if (progress.idle_state == IdleState::kOverdue) {
-    GetHistory(session).takeover_tick = clock_.SubtractAge(now, progress.takeover_age);
+    session.takeover_tick = clock_.SubtractAge(now, progress.takeover_age);
   }
   session.is_expiring = progress.is_expiring != 0;
   session.last_packet_tick =
       std::max(clock_.SubtractAge(now, progress.last_packet_age), lagging_takeover_tick_);
 }
 
-void SessionLifetimes::ApplyHistory(Time now, const Session& session, const SessionRecord& record) {
-  GetHistory(session) = {clock_.SubtractAge(now, record.age),
-                         clock_.SubtractAge(now, record.progress.takeover_age),
-                         /*host_outage_tick=*/0};
+void SessionLifetimes::ApplyHistory(Time now, Session& session, const SessionRecord& record) {
+  session.creation_tick = clock_.SubtractAge(now, record.age);
+  session.takeover_tick = clock_.SubtractAge(now, record.progress.takeover_age);
+  session.host_outage_tick = 0;
 }
 
 IdleState SessionLifetimes::GetEffectiveState(const Session& session) const {
@@ -144,10 +141,9 @@ IdleState SessionLifetimes::GetEffectiveState(const Session& session) const {
 }
 
 Tick SessionLifetimes::GetTakeoverTick(const Session& session) const {
-  const History& history = GetHistory(session);
   const bool is_affected =
-      history.creation_tick < takeover_tick_ && GetEffectiveState(session) != IdleState::kOverdue;
-  return std::max(history.takeover_tick, is_affected ? takeover_tick_ : 0);
+      session.creation_tick < takeover_tick_ && GetEffectiveState(session) != IdleState::kOverdue;
+  return std::max(session.takeover_tick, is_affected ? takeover_tick_ : 0);
 }
 
 Tick SessionLifetimes::GetLastUnloggedPacketTick(const Session& session) const {

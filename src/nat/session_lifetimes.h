@@ -7,7 +7,7 @@
 
 #include "base/outage_history.h"
 #include "nat/records.h"
-#include "nat/session_store.h"
+#include "nat/session.h"
 #include "nat/settings.h"
 
 namespace shardnat::nat {
@@ -24,9 +24,7 @@ enum class Inheritance : uint8_t {
 // journal/session-checkpoints.md explains the rules.
 class SessionLifetimes {
  public:
-  // `store` must outlive this object.
-  SessionLifetimes(const SessionStore& store, Arena& arena, const Settings& settings,
-                   TickClock clock);
+  SessionLifetimes(const Settings& settings, TickClock clock);
 
   // Returns whether `policy` differs from the previous one.
   bool SetTimeoutPolicy(const TimeoutPolicy& policy);
@@ -46,7 +44,6 @@ class SessionLifetimes {
     return takeover_tick_ == 0 ? std::nullopt : std::optional(clock_.ToTime(takeover_tick_ - 1));
   }
 
-  void PrefetchHistory(SessionId id) const { PrefetchRange(&history_[id], 1); }
   void RecordCreation(Time now, Session& session);
   void SetIdleState(Session& session, IdleState state);
   // Whether a kLagging takeover has yet to be applied to `session`.
@@ -64,7 +61,7 @@ class SessionLifetimes {
   Tick GetExpiryTick(const Session& session) const;
   bool CanOutageDelayExpiry() const { return outage_extension_ > 0s; }
   // The outages of the session's host postpone the start of its idle timeout by `delay`.
-  void RecordHostOutage(const Session& session, Duration delay);
+  void RecordHostOutage(Session& session, Duration delay);
   // Whether this worker may have lost a packet that arrived after the start of `tick`.
   bool HasOutageSince(Tick tick) const;
   // When the timeout ends of the last packet that an outage may have lost, or 0.
@@ -79,30 +76,22 @@ class SessionLifetimes {
 
   // Conversions between this replica's ticks and the ages in records.
   FlowProgress DescribeProgress(Time now, const Session& session) const;
-  SessionRecord DescribeSession(Time now, const Session& session) const;
+  SessionRecord DescribeSession(Time now, SessionId id, const Session& session) const;
   void ApplyProgress(Time now, Session& session, const FlowProgress& progress);
-  void ApplyHistory(Time now, const Session& session, const SessionRecord& record);
+  void ApplyHistory(Time now, Session& session, const SessionRecord& record);
 
  private:
-  struct History {
-    Tick creation_tick;
-    Tick takeover_tick;     // A lower bound of GetTakeoverTick(), and equal to it if overdue.
-    Tick host_outage_tick;  // The start of the idle timeout, if it is after the last packet.
-  };
-
-  History& GetHistory(const Session& session) const { return history_[store_.GetId(session)]; }
   IdleState GetEffectiveState(const Session& session) const;
   // The last takeover, by any replica, that may have lost a checkpoint of `session`.
   Tick GetTakeoverTick(const Session& session) const;
   // Until when the owner that lost that takeover may have translated packets of `session`.
   Tick GetLastUnloggedPacketTick(const Session& session) const;
 
-  const SessionStore& store_;
   TickClock clock_;
   TimeoutPolicy timeout_policy_;
   Duration outage_extension_;
   const OutageHistory* outages_ = nullptr;
-  std::span<History> history_;
+
   // The tick after this replica's last takeover, and after its last one with Inheritance::kLagging.
   Tick takeover_tick_ = 0;
   Tick lagging_takeover_tick_ = 0;

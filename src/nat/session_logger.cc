@@ -19,8 +19,7 @@ SessionLogger::SessionLogger(SessionTable& table, SessionDelegate& delegate, Ran
     : table_(table),
       delegate_(delegate),
       random_(std::move(random)),
-      checkpoints_(table.GetArena(), table.GetPortSpace().GetPortCount() + 1,
-                   Duration(random_.DrawBelow(kCheckpointBatchInterval.count()))) {}
+      checkpoints_(Duration(random_.DrawBelow(kCheckpointBatchInterval.count()))) {}
 
 void SessionLogger::StartOwning(Time now) {
   commit_index_ = 0;
@@ -30,8 +29,7 @@ void SessionLogger::StartOwning(Time now) {
   for (const UncommittedChange& change : std::exchange(uncommitted_creates_, {})) {
     const Session* session = table_.GetSession(change.id);
     if (session != nullptr && session->status == SessionStatus::kUnconfirmed) {
-      uncommitted_creates_.push_back(
-          {LogRecord(table_.lifetimes().DescribeSession(now, *session)), change.id});
+      uncommitted_creates_.push_back({LogRecord(table_.DescribeSession(now, *session)), change.id});
     }
   }
 }
@@ -48,7 +46,7 @@ void SessionLogger::StopOwning() {
     for (const UncommittedChange& change : *changes) {
       Session& session = *table_.GetSession(change.id);
       session.status = SessionStatus::kUnconfirmed;
-      table_.timers().UpdateTimer(session);
+      table_.UpdateTimer(session);
     }
   }
 }
@@ -60,17 +58,19 @@ SessionLogger::CreateResult SessionLogger::Create(Time now, const packet::FlowKe
   SHARDNAT_CHECK(table_.IsOwned() && table_.FindByFlow(flow) == nullptr);
   for (int count = 0; count < kMaxPortDrawCount; ++count) {
     const PortAllocator::Choice choice = table_.ports().ChoosePort(
-        flow, vm, random_, [this](PortIndex port) { table_.PrefetchIdByPort(port); },
+        flow, vm, random_,
+        [this](PortIndex port) { table_.PrefetchEndpoint(table_.GetPortSpace().ToEndpoint(port)); },
         /*address_offset=*/std::max(0, count + 1 - kPreferredAddressDrawCount));
     if (choice.refusal != PortRefusal::kNone) return {.refusal = choice.refusal};
     const Endpoint public_endpoint = table_.GetPortSpace().ToEndpoint(choice.port);
     if (is_withheld(public_endpoint)) continue;
-    const CreateRecord record{{public_endpoint, flow, vm, referrer}, connection_number};
-    Session& session = table_.AddSession(now, record, SessionStatus::kPending);
-    table_.MirrorSession(session);
-    if (table_.vm_index().CountSessions(vm) == 1) delegate_.HandleFirstSession(vm);
-    uncommitted_creates_.push_back({LogRecord(record), table_.GetId(session)});
-    return {&session};
+    const CreateRecord record{{table_.ChooseId(), public_endpoint, flow, vm, referrer},
+                              connection_number};
+    Session* session = table_.AddSession(now, record, SessionStatus::kPending);
+    if (session == nullptr) break;
+    if (table_.CountSessions(vm) == 1) delegate_.HandleFirstSession(vm);
+    uncommitted_creates_.push_back({LogRecord(record), record.binding.id});
+    return {session};
   }
   return {.refusal = PortRefusal::kExhausted};
 }
@@ -83,10 +83,10 @@ PortRefusal SessionLogger::CheckCreate(const packet::FlowKey& flow, VmId vm) con
 void SessionLogger::Delete(Session& session) {
   SHARDNAT_CHECK(table_.IsOwned() && session.status == SessionStatus::kLive);
   session.status = SessionStatus::kDeleting;
-  table_.MirrorSession(session);
-  table_.timers().CancelTimer(table_.GetId(session));
+  table_.PublishSession(session);
+  SessionTimers::CancelTimer(session);
   checkpoints_.RemoveSession(table_.GetId(session));
-  const DeleteRecord record{session.GetPublicEndpoint(), session.tenant,
+  const DeleteRecord record{table_.GetId(session), session.GetPublicEndpoint(), session.tenant,
                             session.GetRemoteEndpoint()};
   uncommitted_deletes_.push_back({LogRecord(record), table_.GetId(session)});
 }
@@ -106,10 +106,10 @@ void SessionLogger::MarkEnded(Time now, Session& session) {
   if (!session.has_ended) {
     session.last_packet_tick = std::max(session.last_packet_tick, table_.clock().ToTick(now));
     table_.SetEnded(session, true);
-    table_.MirrorSession(session);
+    table_.PublishSession(session);
     delegate_.HandleSessionEnded(session.tenant);
   }
-  table_.timers().UpdateTimer(session);
+  table_.UpdateTimer(session);
 }
 
 void SessionLogger::ReviveSession(Time now, Session& session,
@@ -120,17 +120,17 @@ void SessionLogger::ReviveSession(Time now, Session& session,
   session.last_packet_tick = std::max(tick, table_.lifetimes().GetLastPacketTick(session));
   session.is_expiring = false;
   session.idle_state = IdleState::kCurrent;
-  table_.timers().reachability().RecordContact(tick, session);
-  table_.timers().UpdateTimer(session);
+  ReachabilityChecks::RecordContact(tick, session);
+  table_.UpdateTimer(session);
   RaiseConnectionNumber(now, session, connection_number);
 }
 
 void SessionLogger::RaiseConnectionNumber(Time now, Session& session,
                                           tunnel::ConnectionNumber connection_number) {
   SHARDNAT_CHECK(table_.IsOwned() && session.CanTranslate());
-  session.connection_number = std::max(session.connection_number, connection_number);
+  SessionPool::SetConnectionNumber(session, std::max(session.connection_number, connection_number));
   session.is_number_uncommitted = true;
-  table_.MirrorSession(session);
+  table_.PublishSession(session);
   uncommitted_numbers_.push_back(
       {LogUpdate(now, session), table_.GetId(session), session.connection_number});
 }
@@ -144,15 +144,13 @@ void SessionLogger::RevokeUncommittedDeletes(Time now) {
     Session& session = *table_.GetSession(change.id);
     session.status = SessionStatus::kRestoring;
     MarkEnded(now, session);
-    uncommitted_creates_.push_back(
-        {LogRecord(table_.lifetimes().DescribeSession(now, session)), change.id});
+    uncommitted_creates_.push_back({LogRecord(table_.DescribeSession(now, session)), change.id});
   }
 }
 
 UpdateRecord SessionLogger::DescribeUpdate(Time now, const Session& session) const {
-  UpdateRecord record{session.GetPublicEndpoint(),
-                      table_.lifetimes().DescribeProgress(now, session)};
-  record.progress.query_count = table_.timers().reachability().GetQueryCount(session);
+  UpdateRecord record{table_.GetId(session), table_.lifetimes().DescribeProgress(now, session)};
+  record.progress.query_count = session.query_count;
   return record;
 }
 
@@ -201,7 +199,7 @@ void SessionLogger::CommitNumbers(Time now, uint64_t commit_index) {
     Session& session = *table_.GetSession(change.id);  // Its Delete would follow in the log.
     if (session.connection_number != change.connection_number) continue;
     session.is_number_uncommitted = false;
-    table_.MirrorSession(session);
+    table_.PublishSession(session);
     if (session.status != SessionStatus::kDeleting) LogUpdate(now, session);
   }
 }
@@ -210,7 +208,7 @@ void SessionLogger::CommitCreate(Time now, Session& session) {
   if (session.status == SessionStatus::kDeleting) return;
   const bool is_new = session.status == SessionStatus::kPending;
   session.status = SessionStatus::kLive;
-  table_.MirrorSession(session);
+  table_.PublishSession(session);
   table_.ReportFlowEvent(now, is_new ? FlowEvent::Kind::kCreated : FlowEvent::Kind::kActive,
                          session);
   delegate_.HandleSessionConfirmed(now, session);

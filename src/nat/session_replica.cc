@@ -5,9 +5,9 @@
 namespace shardnat::nat {
 
 SessionReplica::SessionReplica(const Settings& settings, Ipv4Prefix prefix, Random random, Time now,
-                               SessionDelegate& delegate, SessionMirror& mirror,
+                               SessionDelegate& delegate, SessionPool& pool,
                                FlowEventSink* flow_events)
-    : table_(settings, prefix, random, now, delegate, mirror, flow_events),
+    : table_(settings, prefix, random, now, delegate, pool, flow_events),
       applier_(table_),
       logger_(table_, delegate, random.Fork()),
       tracker_(table_, logger_),

@@ -216,7 +216,7 @@ TEST_F(SessionReplicaTest, OnlyRenewalOrLaggingTakeoverExtendsAnOverdueSession) 
 
   flow = open_overdue_flow();
   owner_->tracker().StartRenewal(now_, *FindSession(flow));
-  EXPECT_TRUE(FindSession(flow)->NeedsRenewalFor({.kind = packet::PacketKind::kUdp}));
+  EXPECT_TRUE(NeedsRenewalFor(*FindSession(flow), {.kind = packet::PacketKind::kUdp}));
   AdvanceTime(1s);
   CrashOwner(Inheritance::kRecent, kLease);
   ExpectExpiryAfter(flow, kLease + 300s);
@@ -280,11 +280,16 @@ TEST_F(SessionReplicaTest, ReplicaRefusesInvalidRecords) {
     bytes.resize(EncodeRecord(record, bytes) - removed_size);
     return buddy_->applier().ApplyRecord(now_, bytes).ToString();
   };
-  EXPECT_THAT(get_error(CreateRecord{{endpoint, MakeExampleFlow(9)}}), HasSubstr("conflicts"));
+  EXPECT_THAT(get_error(CreateRecord{{1, endpoint, MakeExampleFlow(9)}}), HasSubstr("conflicts"));
   EXPECT_THAT(get_error(CreateRecord{}), HasSubstr("not a public endpoint"));
-  EXPECT_THAT(get_error(CreateRecord{}, 1), HasSubstr("has 45 bytes, expected 46"));
-  EXPECT_THAT(get_error(CreateRecord{{endpoint, flow, VmId{1}}}), HasSubstr("repeats"));
-  EXPECT_THAT(get_error(DeleteRecord{endpoint}), HasSubstr("does not match"));
+  EXPECT_THAT(get_error(CreateRecord{}, 1), HasSubstr("has 49 bytes, expected 50"));
+  EXPECT_THAT(get_error(CreateRecord{{1, endpoint, flow, VmId{1}}}), HasSubstr("repeats"));
+  EXPECT_THAT(get_error(DeleteRecord{1, endpoint}), HasSubstr("does not match"));
+  EXPECT_THAT(get_error(CreateRecord{{2, endpoint, flow, VmId{1}}}), HasSubstr("conflicts"));
+  EXPECT_THAT(get_error(CreateRecord{{kSessionIdLimit, endpoint}}), HasSubstr("has the id"));
+  SnapshotStartRecord start = buddy_->table().DescribeSnapshotStart();
+  start.session_count = UINT32_MAX;
+  EXPECT_THAT(get_error(start), HasSubstr("session_capacity leaves room for"));
   EXPECT_THAT(get_error(SnapshotStartRecord{1, 2}), HasSubstr("port range 1-2"));
   EXPECT_THAT(buddy_->applier().ApplyRecord(now_, AsBytes("?")).ToString(), HasSubstr("type 63"));
   EXPECT_NE(buddy_->table().FindByFlow(flow), nullptr);

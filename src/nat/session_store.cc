@@ -1,75 +1,153 @@
 #include "nat/session_store.h"
 
+#include <algorithm>
 #include <bit>
 #include <utility>
+
+#include "base/check.h"
 
 namespace shardnat::nat {
 namespace {
 
-constexpr size_t kChainsPerSession = 4;
+// An entry is aligned to half a cache line, and so lies in exactly two.
+void PrefetchEntry(const Session& entry) { PrefetchRange(&entry, sizeof(entry)); }
 
 }  // namespace
 
-SessionStore::SessionStore(const PortSpace& ports, Random& random)
-    : ports_(ports),
-      hasher_(random),
-      sessions_(arena_.AllocateArray<Session>(ports.GetPortCount() + 1)),
-      ids_by_port_(arena_.AllocateRandomAccessArray<SessionId>(ports.GetPortCount())),
-      chain_heads_(arena_.AllocateArray<SessionId>(kChainsPerSession * ports.GetPortCount() + 1)),
-      links_(arena_.AllocateArray<ChainLink>(ports.GetPortCount() + 1)) {}
-
-void SessionStore::ReserveFlowIndex(uint32_t session_count) {
-  for (SessionId id = 1; id < id_limit_; ++id) GetChainHead(links_[id].hash_low_bits) = 0;
-  chain_count_ =
-      std::max(chain_count_, kChainsPerSession * std::min(session_count, ports_.GetPortCount()));
-  chain_mask_ = std::bit_ceil(chain_count_) - 1;
-  arena_.SchedulePopulation(std::as_writable_bytes(chain_heads_.first(chain_count_)));
-  for (SessionId id = 1; id < id_limit_; ++id) {
-    if (GetSession(id) != nullptr) LinkSession(id);
-  }
+SessionStore::~SessionStore() {
+  ReleaseCapacity();
+  while (!EraseSomeSessions()) continue;
+  pool_.FreeTableId(table_id_);
 }
 
-Session& SessionStore::InsertSession(const Session& session) {
-  SHARDNAT_CHECK(session_count_ < ports_.GetPortCount());
-  if (first_free_id_ == 0) {
-    while (chain_count_ <= kChainsPerSession * id_limit_) SplitChain();
+uint32_t SessionStore::CountSessions(VmId vm) const {
+  const auto usage = vms_.find(vm);
+  return usage == vms_.end() ? 0 : usage->second.session_count;
+}
+
+std::vector<VmId> SessionStore::ListVms() const {
+  std::vector<VmId> vms;
+  vms.reserve(vms_.size());
+  for (const auto& [vm, usage] : vms_) vms.push_back(vm);
+  return vms;
+}
+
+void SessionStore::PrefetchFlowSession(const packet::FlowKey& flow) const {
+  pool_.FindEntry(pool_.GetFlowKey(table_id_, flow), [](const Session& session) {
+    PrefetchEntry(session);
+    return false;
+  });
+}
+
+void SessionStore::PrefetchSession(SessionId id) const {
+  if (id / kSessionsPerPage >= pages_.size()) return;
+  const Session* entries = pages_[id / kSessionsPerPage].entries;
+  if (entries != nullptr) PrefetchEntry(entries[id % kSessionsPerPage]);
+}
+
+SessionId SessionStore::ChooseId() {
+  // A sixteenth of the cycle is free, which bounds the mean length of the search.
+  const SessionId cycle_end =
+      std::min(session_count_ + session_count_ / 16 + kSessionsPerPage, kSessionIdLimit);
+  while (true) {
+    if (next_id_ >= cycle_end) next_id_ = 1;
+    const size_t page_index = next_id_ / kSessionsPerPage;
+    const uint64_t used_mask = page_index < pages_.size() ? pages_[page_index].used_mask : 0;
+    const int used_count = std::countr_one(used_mask >> next_id_ % kSessionsPerPage);
+    if (used_count == 0) break;
+    next_id_ += used_count;
   }
-  const SessionId id = first_free_id_ == 0
-                           ? id_limit_++
-                           : std::exchange(first_free_id_, links_[first_free_id_].next_id);
-  const SessionId previous_id =
-      std::exchange(ids_by_port_[ports_.ToIndex(session.GetPublicEndpoint())], id);
-  SHARDNAT_CHECK(previous_id == 0);
+  PrefetchSession(next_id_ + 1);
+  return next_id_++;
+}
+
+Session* SessionStore::InsertSession(SessionId id, Session session) {
+  SHARDNAT_CHECK(id != 0 && id < kSessionIdLimit && GetSession(id) == nullptr);
+  auto usage = vms_.find(session.vm);
+  if (usage == vms_.end()) {
+    const std::optional<uint32_t> vm_index = pool_.vms().AddReference(session.vm);
+    if (!vm_index) return nullptr;
+    usage = vms_.emplace(session.vm, VmUsage{*vm_index}).first;
+  }
+  session.table = table_id_;
+  session.vm_index = usage->second.vm_index;
+  if (id / kSessionsPerPage >= pages_.size()) pages_.resize(id / kSessionsPerPage + 1);
+  if (!TryFillEntry(pages_[id / kSessionsPerPage], id, session)) {
+    if (usage->second.session_count == 0) {
+      pool_.vms().RemoveReference(session.vm_index);
+      vms_.erase(usage);
+    }
+    return nullptr;
+  }
+  ++usage->second.session_count;
   ++session_count_;
-  links_[id].hash_low_bits = HashFlow(session.GetFlow());
-  LinkSession(id);
+  UpdateCharge();
+  id_limit_ = std::max(id_limit_, id + 1);
   udp_address_index_.InsertSession(session);
-  return sessions_[id] = session;
+  return GetSession(id);
 }
 
-void SessionStore::LinkSession(SessionId id) {
-  links_[id].next_id = std::exchange(GetChainHead(links_[id].hash_low_bits), id);
-}
-
-void SessionStore::SplitChain() {
-  SessionId id = std::exchange(chain_heads_[chain_count_ - std::bit_floor(chain_count_)], 0);
-  chain_mask_ = std::bit_ceil(++chain_count_) - 1;
-  while (id != 0) LinkSession(std::exchange(id, links_[id].next_id));
+bool SessionStore::TryFillEntry(Page& page, SessionId id, const Session& session) {
+  if (page.entries == nullptr) page.entries = pool_.TakePage(id - id % kSessionsPerPage);
+  if (page.entries == nullptr) return false;
+  const bool is_filled = pool_.TryFillEntry(page.entries[id % kSessionsPerPage], session);
+  if (is_filled) page.used_mask |= GetMask(id);
+  FreePageIfEmpty(page);
+  return is_filled;
 }
 
 void SessionStore::EraseSession(Session& session) {
+  SHARDNAT_CHECK(session.table == table_id_);
   const SessionId id = GetId(session);
-  SessionId* link = &GetChainHead(links_[id].hash_low_bits);
-  while (*link != id) {
-    SHARDNAT_CHECK(*link != 0);
-    link = &links_[*link].next_id;
-  }
-  *link = links_[id].next_id;
-  ids_by_port_[ports_.ToIndex(session.GetPublicEndpoint())] = 0;
+  const auto usage = vms_.find(session.vm);
   udp_address_index_.EraseSession(session);
-  session.status = SessionStatus::kFree;
-  links_[id].next_id = std::exchange(first_free_id_, id);
+  pool_.ClearEntry(session);
+  // After the entry, because the fast path relies on its version for the VM's too.
+  if (--usage->second.session_count == 0) {
+    pool_.vms().RemoveReference(usage->second.vm_index);
+    vms_.erase(usage);
+  }
+  Page& page = pages_[id / kSessionsPerPage];
+  page.used_mask &= ~GetMask(id);
+  FreePageIfEmpty(page);
   --session_count_;
+  UpdateCharge();
+}
+
+void SessionStore::FreePageIfEmpty(Page& page) {
+  if (page.used_mask == 0) pool_.FreePage(std::exchange(page.entries, nullptr));
+}
+
+void SessionStore::ReserveCapacity(uint32_t session_count) {
+  reserved_count_ = session_count;
+  UpdateCharge();
+}
+
+void SessionStore::ReleaseCapacity() {
+  is_charged_ = false;
+  UpdateCharge();
+}
+
+void SessionStore::UpdateCharge() {
+  const uint32_t charge = is_charged_ ? std::max(session_count_, reserved_count_) : 0;
+  pool_.AdjustCharge(int64_t{charge} - std::exchange(charge_, charge));
+}
+
+bool SessionStore::EraseSomeSessions() {
+  constexpr int kMaxPageCount = 8;
+  for (int count = 0; count < kMaxPageCount && session_count_ > 0; ++count) {
+    while (pages_.back().used_mask == 0) pages_.pop_back();
+    id_limit_ = std::min<SessionId>(id_limit_, pages_.size() * kSessionsPerPage);
+    const std::span<Session> entries(pages_.back().entries, kSessionsPerPage);
+    for (const Session& session : entries) {
+      PrefetchFlow(session.GetFlow());
+      PrefetchEndpoint(session.GetPublicEndpoint());
+    }
+    for (Session& session : entries) {
+      if (session.table != 0) EraseSession(session);
+    }
+  }
+  return session_count_ == 0;
 }
 
 }  // namespace shardnat::nat

@@ -1,106 +1,120 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
-#include "base/prefetch.h"
-#include "base/random.h"
-#include "nat/arena.h"
-#include "nat/flow_hasher.h"
-#include "nat/port_space.h"
-#include "nat/session.h"
+#include "absl/container/btree_map.h"
+#include "nat/session_pool.h"
 #include "nat/udp_address_index.h"
 
 namespace shardnat::nat {
 
-// A dense array of sessions with two indexes, by public endpoint and by flow. It has room for a
-// session on every port, never moves a session, and touches memory only as it fills. The flow index
-// grows with the array, by linear hashing, so it stays compact and is never rehashed at once.
+// The sessions of one table, by id, flow and public endpoint. It never moves a session, and holds
+// only the pages of its pool that have one.
 //
-// A lookup reads an index entry and then the session. To overlap the cache misses of a batch, run
-// each Prefetch...Index for all packets, then each Prefetch...Session, and then each Find.
+// A lookup reads a bucket and then the entry. To overlap the cache misses of a batch, call
+// PrefetchFlow() for all packets, then PrefetchFlowSession(), and then FindByFlow().
 class SessionStore {
  public:
-  SessionStore(const PortSpace& ports, Random& random);
+  // `pool` must outlive the store.
+  explicit SessionStore(SessionPool& pool) : pool_(pool), table_id_(pool.TakeTableId()) {}
+  ~SessionStore();
+  SessionStore(const SessionStore&) = delete;
+  SessionStore& operator=(const SessionStore&) = delete;
 
-  uint64_t HashFlow(const packet::FlowKey& flow) const { return hasher_.HashFlow(flow); }
-  // Returns the session in any status, or null.
+  TableId table_id() const { return table_id_; }
+  uint32_t HashFlow(const packet::FlowKey& flow) const {
+    return pool_.GetFlowKey(table_id_, flow).GetHash();
+  }
+
+  // These three return the session in any status, or null.
   Session* FindByFlow(const packet::FlowKey& flow) const {
-    const uint64_t hash = HashFlow(flow);
-    for (SessionId id = GetChainHead(hash); id != 0; id = links_[id].next_id) {
-      if (links_[id].hash_low_bits == static_cast<uint32_t>(hash) &&
-          sessions_[id].GetFlow() == flow)
-        return &sessions_[id];
-    }
-    return nullptr;
+    return pool_.FindEntry(pool_.GetFlowKey(table_id_, flow), [&](const Session& session) {
+      return session.table == table_id_ && session.GetFlow() == flow;
+    });
   }
-
-  // Returns the session in any status, or null. `endpoint` may be outside the slice.
   Session* FindByPublicEndpoint(Endpoint endpoint) const {
-    const SessionId id = ports_.Contains(endpoint) ? ids_by_port_[ports_.ToIndex(endpoint)] : 0;
-    return id == 0 ? nullptr : &sessions_[id];
+    return pool_.FindEntry(pool_.GetEndpointKey(table_id_, endpoint), [&](const Session& session) {
+      return session.table == table_id_ && session.GetPublicEndpoint() == endpoint;
+    });
   }
-  // Returns the session of the inbound, unfragmented `packet` in any status, or null.
+  // For an inbound, unfragmented `packet`.
   Session* FindByReply(const packet::PacketView& packet) const {
     Session* session = FindByPublicEndpoint(packet.flow_destination);
-    return session != nullptr && session->IsDestinationOf(packet) ? session : nullptr;
+    return session != nullptr && IsDestination(*session, packet) ? session : nullptr;
   }
 
   UdpAddressIndex& udp_address_index() { return udp_address_index_; }
 
   // Sessions in any status.
   uint32_t GetSessionCount() const { return session_count_; }
+  uint32_t CountSessions(VmId vm) const;
+  std::vector<VmId> ListVms() const;  // Those that have a session.
   // Every session's id is below this limit, which never decreases.
   SessionId GetIdLimit() const { return id_limit_; }
-  void PrefetchSession(SessionId id) const { PrefetchRange(&sessions_[id], 1); }
   // Returns null if `id` is not in use.
   Session* GetSession(SessionId id) const {
-    return id < id_limit_ && sessions_[id].status != SessionStatus::kFree ? &sessions_[id]
-                                                                          : nullptr;
+    if (id >= id_limit_) return nullptr;
+    const Page& page = pages_[id / kSessionsPerPage];
+    return (page.used_mask & GetMask(id)) != 0 ? &page.entries[id % kSessionsPerPage] : nullptr;
   }
   // `session` must be an element of this store, not a copy.
-  SessionId GetId(const Session& session) const { return &session - &sessions_[0]; }
-  const PortSpace& GetPortSpace() const { return ports_; }
+  SessionId GetId(const Session& session) const { return pool_.GetId(session); }
 
-  Arena& GetArena() { return arena_; }
-  const Arena& GetArena() const { return arena_; }
-  SessionId GetIdByPort(PortIndex port) const { return ids_by_port_[port]; }
-  void PrefetchIdByPort(PortIndex port) const { PrefetchRange(&ids_by_port_[port], 1); }
-  void PrefetchChainOf(SessionId id) const { PrefetchChain(links_[id].hash_low_bits); }
-  void PrefetchChain(uint64_t hash) const { PrefetchRange(&links_[GetChainHead(hash)], 1); }
-  // Grows the flow index in one step. It rehashes every session, so the store must be nearly empty.
-  void ReserveFlowIndex(uint32_t session_count);
-  // No session may have the flow or the public endpoint of `session`.
-  Session& InsertSession(const Session& session);
+  // These load a bucket, for a lookup, an insertion or a removal.
+  void PrefetchFlow(const packet::FlowKey& flow) const {
+    pool_.PrefetchBucket(pool_.GetFlowKey(table_id_, flow));
+  }
+  void PrefetchEndpoint(Endpoint public_endpoint) const {
+    pool_.PrefetchBucket(pool_.GetEndpointKey(table_id_, public_endpoint));
+  }
+  // These load an entry. `id` need not be in use.
+  void PrefetchFlowSession(const packet::FlowKey& flow) const;
+  void PrefetchSession(SessionId id) const;
+
+  // Returns an id that is not in use. Ids are taken in a cycle that is little longer than the
+  // number of sessions, so the pages of a table that has shrunk become empty.
+  SessionId ChooseId();
+  // No session may have `id`, which is below kSessionIdLimit, or the flow or the public endpoint of
+  // `session`. Returns null if the pool has no room.
+  Session* InsertSession(SessionId id, Session session);
   void EraseSession(Session& session);
 
+  // Charges the pool for at least `session_count` sessions, those of an arriving snapshot.
+  void ReserveCapacity(uint32_t session_count);
+  int64_t GetSnapshotRoom() const { return pool_.GetSnapshotRoom(); }
+  // Ends the charge for a table that will get no further session.
+  void ReleaseCapacity();
+  // Erases a bounded number of sessions, and returns true if none remains.
+  bool EraseSomeSessions();
+
  private:
-  struct ChainLink {
-    SessionId next_id;       // In the hash chain, or in the list of free ids.
-    uint32_t hash_low_bits;  // Saves reading the sessions of other flows.
+  struct Page {
+    Session* entries = nullptr;  // Null if and only if `used_mask` is 0.
+    uint64_t used_mask = 0;
+  };
+  struct VmUsage {
+    uint32_t vm_index = 0;
+    uint32_t session_count = 0;
   };
 
-  SessionId& GetChainHead(uint64_t hash) const {
-    const uint64_t index = hash & chain_mask_;
-    // Branch-free, because the outcome is unpredictable.
-    return chain_heads_[index & chain_mask_ >> static_cast<int>(index >= chain_count_)];
-  }
-  void LinkSession(SessionId id);
-  // Adds one hash chain, which takes about half of the sessions of an existing one.
-  void SplitChain();
+  static constexpr uint64_t GetMask(SessionId id) { return uint64_t{1} << id % kSessionsPerPage; }
+  bool TryFillEntry(Page& page, SessionId id, const Session& session);
+  void FreePageIfEmpty(Page& page);
+  void UpdateCharge();
 
-  Arena arena_;
-  PortSpace ports_;
-  FlowHasher hasher_;
-  uint64_t chain_count_ = 1;
-  uint64_t chain_mask_ = 0;  // std::bit_ceil(chain_count_) - 1.
-  std::span<Session> sessions_;
-  std::span<SessionId> ids_by_port_;
-  std::span<SessionId> chain_heads_;
-  std::span<ChainLink> links_;  // By session.
+  SessionPool& pool_;
+  const TableId table_id_;
+  std::vector<Page> pages_{1};  // They cover `id_limit_`.
+  // A tree, because the growth of a hash table would stall the worker.
+  absl::btree_map<VmId, VmUsage> vms_;
   UdpAddressIndex udp_address_index_;
-  SessionId first_free_id_ = 0;
   SessionId id_limit_ = 1;
+  SessionId next_id_ = 1;  // Where ChooseId() continues.
   uint32_t session_count_ = 0;
+  uint32_t reserved_count_ = 0;
+  uint32_t charge_ = 0;
+  bool is_charged_ = true;
 };
 
 }  // namespace shardnat::nat

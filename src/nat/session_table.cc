@@ -6,43 +6,48 @@
 namespace shardnat::nat {
 
 SessionTable::SessionTable(const Settings& settings, Ipv4Prefix prefix, Random& random, Time now,
-                           SessionDelegate& delegate, SessionMirror& mirror,
-                           FlowEventSink* flow_events)
-    : SessionStore(PortSpace(prefix, settings), random),
+                           SessionDelegate& delegate, SessionPool& pool, FlowEventSink* flow_events)
+    : SessionStore(pool),
       delegate_(delegate),
-      mirror_(mirror),
       same_remote_quarantine_(settings.port_quarantine_same_remote),
       clock_(now),
-      ports_(GetArena(), settings, GetPortSpace(), random),
-      lifetimes_(*this, GetArena(), settings, clock_),
-      timers_(*this, lifetimes_, GetArena()),
-      vm_index_(*this, GetArena()),
-      flow_reporter_(*this, lifetimes_, flow_events, now) {}
+      ports_(arena_, settings, PortSpace(prefix, settings), random),
+      lifetimes_(settings, clock_),
+      flow_reporter_(*this, lifetimes_, flow_events, prefix, now) {}
 
-Session& SessionTable::AddSession(Time now, const CreateRecord& record, SessionStatus status) {
-  const auto& [public_endpoint, flow, vm, referrer] = record.binding;
+Session* SessionTable::AddSession(Time now, const CreateRecord& record, SessionStatus status) {
+  const auto& [id, public_endpoint, flow, vm, referrer] = record.binding;
+  Session value{{.tenant = flow.tenant,
+                 .inside_address = flow.inside.address,
+                 .remote_address = flow.remote.address,
+                 .public_address = public_endpoint.address,
+                 .inside_port = flow.inside.port,
+                 .remote_port = flow.remote.port,
+                 .public_port = public_endpoint.port,
+                 .protocol = flow.protocol}};
+  value.connection_number = record.connection_number;
+  value.vm = vm;
+  value.referrer = referrer;
+  value.status = status;
+  lifetimes_.RecordCreation(now, value);
+  ReachabilityChecks::RecordContact(value.creation_tick, value);
+  Session* session = InsertSession(id, value);
+  if (session == nullptr) return nullptr;
   ports_.BindPort(GetPortSpace().ToIndex(public_endpoint), flow.tenant);
-  Session& session = InsertSession(Session{.vm = vm,
-                                           .tenant = flow.tenant,
-                                           .inside_address = flow.inside.address,
-                                           .remote_address = flow.remote.address,
-                                           .public_address = public_endpoint.address,
-                                           .inside_port = flow.inside.port,
-                                           .remote_port = flow.remote.port,
-                                           .public_port = public_endpoint.port,
-                                           .referrer = referrer,
-                                           .protocol = flow.protocol,
-                                           .status = status,
-                                           .connection_number = record.connection_number});
-  vm_index_.InsertSession(session);
-  lifetimes_.RecordCreation(now, session);
-  timers_.reachability().RecordContact(clock_.ToTick(now), session);
-  timers_.UpdateTimer(session);
+  UpdateTimer(*session);
   return session;
 }
 
+void SessionTable::UpdateTimer(Session& session) {
+  if (session.has_ended) return timers_.SetTimer(session, lifetimes_.GetPortReleaseTick(session));
+  const Tick notice_tick_count = session.is_expiring ? 0 : kExpiryNoticeTickCount;
+  timers_.SetTimer(session, std::min(lifetimes_.GetExpiryTick(session) - notice_tick_count,
+                                     reachability_.GetCheckTick(session)));
+}
+
 void SessionTable::SetEnded(Session& session, bool has_ended) {
-  if (std::exchange(session.has_ended, has_ended) == has_ended) return;
+  if (session.has_ended == has_ended) return;
+  session.has_ended = has_ended;
   ports_.AdjustEndedCount(session.tenant, has_ended ? 1 : -1);
 }
 
@@ -50,7 +55,7 @@ void SessionTable::ApplyProgress(Time now, Session& session, const FlowProgress&
   lifetimes_.ApplyProgress(now, session, progress);
   SetEnded(session, progress.has_ended != 0);
   session.is_number_uncommitted = progress.is_number_uncommitted != 0;
-  session.connection_number = progress.connection_number;
+  SessionPool::SetConnectionNumber(session, progress.connection_number);
 }
 
 void SessionTable::RemoveSession(Time now, Session& session) {
@@ -60,9 +65,7 @@ void SessionTable::RemoveSession(Time now, Session& session) {
   SetEnded(session, false);
   ports_.ReleasePort(clock_.ToTick(now), GetPortSpace().ToIndex(session.GetPublicEndpoint()),
                      session.GetFlow(), session.vm);
-  mirror_.RemoveSession(id);
-  timers_.RemoveSession(id);
-  vm_index_.EraseSession(session);
+  reachability_.RemoveSession(id);
   EraseSession(session);
   delegate_.HandleSessionRemoved(now, id, removed);
 }
@@ -82,27 +85,14 @@ Time SessionTable::EndDueQuarantines(Time now) {
   return std::max({clock_.ToTime(ports_.GetNextDeadline()), next_quarantine_step_time_, now});
 }
 
-void SessionTable::PrefetchSessions(std::span<const SessionId> ids) const {
-  for (const SessionId id : ids) {
-    PrefetchSession(id);
-    lifetimes_.PrefetchHistory(id);
-    timers_.PrefetchTimer(id);
-    mirror_.PrefetchSession(id);
-  }
-}
-
 void SessionTable::PrefetchRemovals(std::span<const SessionId> ids) const {
-  PrefetchSessions(ids);
-  for (const SessionId id : ids) {
-    PrefetchChainOf(id);
-    vm_index_.PrefetchLinks(id);
-  }
+  for (const SessionId id : ids) PrefetchSession(id);
   for (const SessionId id : ids) {
     const Session* session = GetSession(id);
     if (session == nullptr) continue;
     const PortIndex port = GetPortSpace().ToIndex(session->GetPublicEndpoint());
-    PrefetchIdByPort(port);
-    mirror_.PrefetchBinding(session->GetFlow(), session->GetPublicEndpoint());
+    PrefetchFlow(session->GetFlow());
+    PrefetchEndpoint(session->GetPublicEndpoint());
     ports_.PrefetchRelease(port, session->GetFlow(), session->vm);
   }
 }

@@ -7,15 +7,18 @@
 #include "base/random.h"
 #include "nat/flow_reporter.h"
 #include "nat/port_allocator.h"
+#include "nat/reachability_checks.h"
 #include "nat/records.h"
 #include "nat/session_lifetimes.h"
-#include "nat/session_mirror.h"
+#include "nat/session_publisher.h"
 #include "nat/session_store.h"
 #include "nat/session_timers.h"
 #include "nat/settings.h"
-#include "nat/vm_index.h"
 
 namespace shardnat::nat {
+
+// An owner announces an expiry this long before it is due. See Session::is_expiring.
+inline constexpr Tick kExpiryNoticeTickCount = 3;
 
 template <typename Element>
 using PrefetchBatch = absl::InlinedVector<Element, 128>;
@@ -38,28 +41,29 @@ class SessionDelegate {
   virtual void HandleSessionRemoved(Time now, SessionId id, const Session& session) = 0;
 };
 
-// The sessions of one replica of a slice. It keeps each session's port, timer, indexes and copy in
-// the fast path consistent, and decides nothing: see SessionReplica for the classes that change it.
-// A Session stays at one address until it is removed. Construction is O(1).
+// The sessions of one replica of a slice. It keeps each session's port, timer and indexes
+// consistent, and decides nothing: see SessionReplica for the classes that change it. A Session
+// stays at one address until it is removed. Construction is O(1).
 class SessionTable : public SessionStore {
  public:
-  // `settings` must be valid. `flow_events` may be null. The last three must outlive the table's
-  // last change.
+  // `settings` must be valid. `flow_events` may be null. It, `delegate` and `pool` must outlive the
+  // table.
   SessionTable(const Settings& settings, Ipv4Prefix prefix, Random& random, Time now,
-               SessionDelegate& delegate, SessionMirror& mirror, FlowEventSink* flow_events);
+               SessionDelegate& delegate, SessionPool& pool, FlowEventSink* flow_events);
 
   bool IsOwned() const { return is_owned_; }
   void SetOwned(bool is_owned) { is_owned_ = is_owned; }
 
-  // No session may have the flow or the public endpoint of `record`. Call MirrorSession() next.
-  Session& AddSession(Time now, const CreateRecord& record, SessionStatus status);
-  // Call it after each change of the session, other than that of its last packet.
-  void MirrorSession(const Session& session) {
-    mirror_.UpdateSession(GetId(session), session, timers_.reachability().HasMissedQuery(session));
-  }
-  // Call MirrorSession() after each of these two.
+  // No session may have the id, the flow or the public endpoint of `record`. Returns null if the
+  // pool has no room. Call PublishSession() next.
+  Session* AddSession(Time now, const CreateRecord& record, SessionStatus status);
+  void PublishSession(Session& session) { publisher_.PublishSession(session); }
+  // Call PublishSession() after each of these two.
   void SetEnded(Session& session, bool has_ended);
   void ApplyProgress(Time now, Session& session, const FlowProgress& progress);
+  // Sets a timer that is no later than the session's expiry, the announcement of that or its next
+  // reachability check. Packets do not move it.
+  void UpdateTimer(Session& session);
   // Quarantines the session's port and reports its end to the flow log.
   void RemoveSession(Time now, Session& session);
 
@@ -80,19 +84,25 @@ class SessionTable : public SessionStore {
   }
 
   // In a table that is not populated, the first chunks of a snapshot stall the worker with two
-  // faults for each page. The start of a snapshot schedules more memory.
-  bool IsPopulated() const { return GetArena().IsPopulated(); }
-  void PopulateMemoryStep() { GetArena().PopulateMemoryStep(); }
+  // faults for each page.
+  bool IsPopulated() const { return arena_.IsPopulated(); }
+  void PopulateMemoryStep() { arena_.PopulateMemoryStep(); }
   // Frees a bounded amount of memory, after which no other method may be called. Returns true if
   // so little remains that the destructor is quick.
-  bool ReleaseMemoryStep() { return ports_.ReleaseMemoryStep() && GetArena().ReleaseMemoryStep(); }
+  bool ReleaseMemoryStep() {
+    ReleaseCapacity();
+    return EraseSomeSessions() && ports_.ReleaseMemoryStep() && arena_.ReleaseMemoryStep();
+  }
 
-  // These overlap the cache misses of timer work and of RemoveSession().
-  void PrefetchSessions(std::span<const SessionId> ids) const;
+  // Overlaps the cache misses of RemoveSession().
   void PrefetchRemovals(std::span<const SessionId> ids) const;
 
   SnapshotStartRecord DescribeSnapshotStart() const;
+  SessionRecord DescribeSession(Time now, const Session& session) const {
+    return lifetimes_.DescribeSession(now, GetId(session), session);
+  }
 
+  const PortSpace& GetPortSpace() const { return ports_.GetPortSpace(); }
   const TickClock& clock() const { return clock_; }
   PortAllocator& ports() { return ports_; }
   const PortAllocator& ports() const { return ports_; }
@@ -100,19 +110,20 @@ class SessionTable : public SessionStore {
   const SessionLifetimes& lifetimes() const { return lifetimes_; }
   SessionTimers& timers() { return timers_; }
   FlowReporter& flow_reporter() { return flow_reporter_; }
-  VmIndex& vm_index() { return vm_index_; }
-  const VmIndex& vm_index() const { return vm_index_; }
-  const SessionMirror& mirror() const { return mirror_; }
+  ReachabilityChecks& reachability() { return reachability_; }
+  SessionPublisher& publisher() { return publisher_; }
+  const SessionPublisher& publisher() const { return publisher_; }
 
  private:
   SessionDelegate& delegate_;
-  SessionMirror& mirror_;
+  Arena arena_;
   const Duration same_remote_quarantine_;
   const TickClock clock_;
   PortAllocator ports_;
   SessionLifetimes lifetimes_;
-  SessionTimers timers_;
-  VmIndex vm_index_;
+  SessionTimers timers_{*this};
+  ReachabilityChecks reachability_{*this, lifetimes_};
+  SessionPublisher publisher_{*this};
   FlowReporter flow_reporter_;
   Time next_quarantine_step_time_ = Time::min();
   bool is_owned_ = false;

@@ -1,48 +1,52 @@
 #pragma once
 
-#include "nat/reachability_checks.h"
-#include "nat/session_lifetimes.h"
-#include "nat/timer_array.h"
+#include <span>
+#include <vector>
+
+#include "absl/functional/function_ref.h"
+#include "nat/session_store.h"
 
 namespace shardnat::nat {
 
-// An owner announces an expiry this long before it is due. See Session::is_expiring.
-inline constexpr Tick kExpiryNoticeTickCount = 3;
-
-// One timer for each session, which is never later than the session's expiry, the announcement of
-// that or its next reachability check. Packets do not move it.
-class SessionTimers : public TimerArray {
+// Finds the sessions whose Session::timer_tick is due, in sequential passes over a table. Each page
+// has a lower bound of its timers, so a pass reads only the pages that may be due. A pass starts at
+// most once per tick.
+class SessionTimers {
  public:
-  // `store` and `lifetimes` must outlive this object.
-  SessionTimers(const SessionStore& store, const SessionLifetimes& lifetimes, Arena& arena)
-      : TimerArray(arena, store.GetPortSpace().GetPortCount() + 1),
-        store_(store),
-        lifetimes_(lifetimes),
-        reachability_(store, lifetimes, arena) {}
+  // `store` must outlive this object.
+  explicit SessionTimers(const SessionStore& store) : store_(store) {}
 
-  void UpdateTimer(const Session& session) {
-    if (session.has_ended) {
-      return SetTimer(store_.GetId(session), lifetimes_.GetPortReleaseTick(session));
-    }
-    SetTimer(store_.GetId(session),
-             std::min(lifetimes_.GetExpiryTick(session) - GetNoticeTickCount(session),
-                      reachability_.GetCheckTick(session)));
-  }
-  void RemoveSession(SessionId id) {
-    CancelTimer(id);
-    reachability_.RemoveSession(id);
-  }
-  // 0 once the expiry is announced.
-  static Tick GetNoticeTickCount(const Session& session) {
-    return session.is_expiring ? 0 : kExpiryNoticeTickCount;
-  }
+  // Replaces the deadline of `session`. `deadline` must not be 0.
+  void SetTimer(Session& session, Tick deadline);
+  static void CancelTimer(Session& session) { session.timer_tick = 0; }
+  // Makes every running timer fire early, in O(1). A pass that is running ends first.
+  void FireAllEarly();
 
-  ReachabilityChecks& reachability() { return reachability_; }
+  // Stops some of the timers that are due, a few hundred at most, and passes their sessions to
+  // `fire`, which must erase none.
+  //
+  // Apart from a little work per call, a pass that starts on time reads no more of its pages than
+  // `elapsed_fraction`, the part of the tick `now` that has passed. Returns whether that stopped
+  // it.
+  bool FireDueTimers(Tick now, absl::FunctionRef<void(Session&)> fire, double elapsed_fraction = 1);
+  // The tick at which FireDueTimers() has work; 0 during a pass.
+  Tick GetNextDeadline() const { return is_pass_running_ ? 0 : earliest_deadline_; }
 
  private:
+  void StartPass(Tick due_tick);
+  // Returns the number of timers that it has fired.
+  uint32_t ScanPage(uint32_t page_index, Tick due_tick, absl::FunctionRef<void(Session&)> fire);
+
   const SessionStore& store_;
-  const SessionLifetimes& lifetimes_;
-  ReachabilityChecks reachability_;
+  std::vector<Tick> page_deadlines_;  // kNeverTick if no timer is running.
+  uint32_t next_page_ = 0;
+  Tick earliest_deadline_ = kNeverTick;
+  Tick pass_deadline_ = 0;  // The deadline that started the pass.
+  uint32_t due_page_count_ = 0;
+  uint32_t scanned_page_count_ = 0;
+  bool is_pass_running_ = false;
+  bool is_firing_all_ = false;
+  bool must_fire_all_next_ = false;
 };
 
 }  // namespace shardnat::nat

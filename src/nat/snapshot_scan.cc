@@ -68,7 +68,7 @@ std::optional<Record> SnapshotScan::ReadSession(Time now) {
   if (--session_id_end_ == 0) phase_ = Phase::kFinished;
   const Session* session = table_.GetSession(session_id_end_);
   if (session == nullptr || session->status == SessionStatus::kDeleting) return std::nullopt;
-  return table_.lifetimes().DescribeSession(now, *session);
+  return table_.DescribeSession(now, *session);
 }
 
 }  // namespace shardnat::nat

@@ -30,14 +30,6 @@ void UdpAddressIndex::RecordUnmatchedFlow(const packet::PacketView& first_fragme
   }
 }
 
-bool UdpAddressIndex::ReleaseMemoryStep() {
-  constexpr size_t kMaxEntryCountPerStep = 16384;
-  const auto first = unmatched_flow_end_times_.begin();
-  unmatched_flow_end_times_.erase(
-      first, std::next(first, std::min(unmatched_flow_end_times_.size(), kMaxEntryCountPerStep)));
-  return unmatched_flow_end_times_.empty();
-}
-
 std::optional<UdpAddressIndex::Key> UdpAddressIndex::FindUniqueKey(
     const packet::PacketView& fragment) const {
   if (fragment.flow_protocol != packet::Protocol::kUdp) return std::nullopt;

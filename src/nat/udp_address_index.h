@@ -24,9 +24,6 @@ class UdpAddressIndex {
   // shares its addresses until `end_time`.
   void RecordUnmatchedFlow(const packet::PacketView& first_fragment, Time end_time);
 
-  // Frees a bounded amount of memory, and returns true if none remains.
-  bool ReleaseMemoryStep();
-
  private:
   struct Key {
     Ipv4Address remote_address;

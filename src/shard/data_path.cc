@@ -29,7 +29,7 @@ DataPath::DataPath(const ShardConfig& config, Incarnation incarnation, int worke
       sender_(sender),
       handler_(handler),
       vm_writer_(tables_, worker_index, [this](VmId vm) { return vms_.Locate(vm); }),
-      sessions_(tables_, worker_index, vm_writer_),
+      sessions_(tables_.GetSessionMemory(), worker_index, vm_writer_),
       native_path_(tables_, worker_index),
       hosts_(tables_, worker_index, vms_, vm_writer_, batch_, events),
       output_(config, incarnation, vms_, announcer, uplink_, hosts_, batch_, drops_),
@@ -139,9 +139,7 @@ void DataPath::RunMaintenance(Time now) {
   }
   if (now < next_vm_sweep_time_) return;
   next_vm_sweep_time_ = now + kVmSweepInterval;
-  // A session for which the fast path had no room holds no reference to its VM.
-  vms_.ForgetUnusedVms(
-      [&](VmId vm) { return sessions_.HasOverflowed() || vm_writer_.HasReference(vm); });
+  vms_.ForgetUnusedVms([&](VmId vm) { return vm_writer_.HasReference(vm); });
 }
 
 Time DataPath::Poll(Time now, InputState input_state, Time oldest_held_arrival) {
@@ -154,7 +152,6 @@ Time DataPath::Poll(Time now, InputState input_state, Time oldest_held_arrival) 
   // worker that has stopped.
   const Duration heartbeat_timeout = config_.link.shard_heartbeat.GetTimeout();
   const Time read_time = input_state == InputState::kDrained ? now : last_arrival_time_;
-  fastpath::ReportReadProgress(tables_, worker_index_, read_time);
   // The driver flushes the uplink after this call, so only the previous iteration has finished.
   fastpath::ReportWorkerProgress(tables_, worker_index_, finished_time_, now + heartbeat_timeout);
   FlushDatagrams();

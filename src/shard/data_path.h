@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "fastpath/native_fast_path.h"
-#include "fastpath/session_writer.h"
+#include "nat/session_pool.h"
 #include "replication/environment.h"
 #include "shard/credit_issuer.h"
 #include "shard/packet_input.h"
@@ -64,7 +64,7 @@ class DataPath {
   Time Poll(Time now, InputState input_state, Time oldest_held_arrival);
 
   const fastpath::TableSet& tables() const { return tables_; }
-  fastpath::SessionWriter& sessions() { return sessions_; }
+  nat::SessionPool& sessions() { return sessions_; }
   nat::DetachHistory& detaches() { return vms_.detaches(); }
   VmDirectory& vms() { return vms_; }
   CreditIssuer& credits() { return credits_; }
@@ -93,7 +93,7 @@ class DataPath {
   DestinationFilter filter_;
   VmDirectory vms_{[this](VmId vm) { HandleVmChange(vm); }};
   fastpath::VmWriter vm_writer_;
-  fastpath::SessionWriter sessions_;
+  nat::SessionPool sessions_;
   fastpath::NativeFastPath native_path_;
   tunnel::DatagramBatch batch_;
   HostOutput hosts_;

@@ -23,7 +23,7 @@ struct ReportHeader {
   int64_t time_ns = 0;
   int64_t unseen_packets_time_ns = 0;  // Of nat::SessionLifetimes. May be 0.
   nat::SessionId next_cursor = 0;      // 0 after the last page.
-  fastpath::TableGeneration generation = 0;
+  nat::TableId table = 0;
   uint16_t is_retired = 0;
 };
 
@@ -38,7 +38,7 @@ struct ReportEntry {
 
 std::vector<uint8_t> AnswerActivityRequest(Time now, const ActivityRequest& request,
                                            const ActivitySource& source) {
-  const auto& [sessions, fast_table, last_packet_time, is_retired] = source;
+  const auto& [sessions, last_packet_time, is_retired] = source;
   const Time since{Duration(request.since_ns)};
   const bool is_idle = last_packet_time < since;
   std::vector<ReportEntry> entries;
@@ -46,11 +46,13 @@ std::vector<uint8_t> AnswerActivityRequest(Time now, const ActivityRequest& requ
   const nat::SessionId limit =
       std::min<uint64_t>(sessions.GetIdLimit(), uint64_t{id} + kMaxScanCount);
   for (; id < limit && entries.size() < kMaxActivityEntryCount; ++id) {
-    const std::optional<Time> time = fast_table.ReadLastPacketTime(now, id);
+    const nat::Session* session = sessions.GetSession(id);
+    if (session == nullptr) continue;
+    const std::optional<Time> time = nat::ReadLastPacketTime(now, *session);
     if (!time || *time < since) continue;
-    const nat::Session& session = *sessions.GetSession(id);
-    entries.push_back({.public_address = session.public_address,
-                       .public_port = session.public_port,
+
+    entries.push_back({.public_address = session->public_address,
+                       .public_port = session->public_port,
                        .age_ms = static_cast<uint32_t>((now - *time) / 1ms)});
   }
   const Time unseen_time = sessions.lifetimes().GetUnseenPacketsTime().value_or(Time());
@@ -58,7 +60,7 @@ std::vector<uint8_t> AnswerActivityRequest(Time now, const ActivityRequest& requ
                             now.time_since_epoch().count(),
                             unseen_time.time_since_epoch().count(),
                             id < sessions.GetIdLimit() ? id : 0,
-                            fast_table.generation(),
+                            sessions.table_id(),
                             is_retired};
   return ConcatenateBytes(wire::EncodeRecord(header), wire::EncodeRecords(entries));
 }
@@ -88,12 +90,12 @@ bool ActivityPuller::HandleReport(Time now, store::ReplicaId sender, Bytes repor
       header->request.cursor != request_.cursor) {
     return true;
   }
-  if (request_.generation != 0 && request_.generation != header->generation) {
+  if (request_.table != 0 && request_.table != header->table) {
     sessions_.table().lifetimes().RecordUnseenPackets(now);
     ForgetSource();
     return true;
   }
-  request_.generation = header->generation;
+  request_.table = header->table;
   has_active_table_reported_ |= header->is_retired == 0;
   const int64_t unseen_ns = header->unseen_packets_time_ns;
   if (std::exchange(unseen_packets_time_ns_, unseen_ns) != unseen_ns) {
@@ -124,11 +126,11 @@ void ActivityPuller::FinishCycle(Time now) {
   const Cycle cycle = *std::exchange(cycle_, std::nullopt);
   const bool is_replaced = AwaitsLastReport();
   if (cycle.is_source_retired) {
-    const fastpath::TableGeneration generation = request_.generation;
+    const nat::TableId table = request_.table;
     // The table may be from an earlier time as the buddy, and another may have translated since.
     if (!has_active_table_reported_) AbandonLastReport();
     ForgetSource();
-    if (!is_replaced) request_.finished_generation = generation;
+    if (!is_replaced) request_.finished_table = table;
     return;
   }
   const Time cycle_time{Duration(request_.cycle_time_ns)};

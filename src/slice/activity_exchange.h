@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "nat/session_replica.h"
-#include "slice/fast_table.h"
 #include "store/slice_record.h"
 
 namespace shardnat::slice {
@@ -22,13 +21,13 @@ struct ActivityRequest {
   nat::SessionId cursor = 0;
   // Of the table that has made the previous reports, and of one that has made its last. Both may be
   // 0.
-  fastpath::TableGeneration generation = 0;
-  fastpath::TableGeneration finished_generation = 0;
+  nat::TableId table = 0;
+  nat::TableId finished_table = 0;
 };
 
 struct ActivitySource {
   const nat::SessionTable& sessions;
-  const FastTable& fast_table;
+
   Time last_packet_time;  // Of the fast path, on the whole slice.
   bool is_retired;        // The table will translate no further packet.
 };

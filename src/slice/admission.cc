@@ -32,7 +32,7 @@ Admission::Admission(SliceContext& context, Epoch epoch, replication::Log& log,
       logger_(table.nat().logger()),
       closure_(table.closure()),
       rate_buckets_(table.rate_buckets()),
-      fast_table_(table.fast_table()),
+
       queues_(queues),
       emitter_(emitter),
       processor_(processor),
@@ -116,7 +116,7 @@ void Admission::CreateSession(Time now, const TransitPacket& packet) {
   new_session_ids_.insert(sessions_.GetId(*session));
   queues_.PushPacket(now, {WaitCause::kSessionCommit, sessions_.GetId(*session)}, packet);
   if (session->protocol == packet::Protocol::kUdp)
-    fast_table_.HoldSession(sessions_.GetId(*session));
+    sessions_.publisher().HoldSession(sessions_.GetId(*session));
   quotas_.RecordNewSession(now, session->tenant);
   context_.activity.Add(Activity::kSessionCreated);
 }

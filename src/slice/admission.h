@@ -91,7 +91,7 @@ class Admission : private quota::QuotaDelegate {
   nat::SessionLogger& logger_;
   const Closure& closure_;
   RateBuckets& rate_buckets_;
-  FastTable& fast_table_;
+
   WaitQueues& queues_;
   Emitter& emitter_;
   PacketProcessor& processor_;

@@ -7,19 +7,19 @@ namespace shardnat::slice {
 namespace {
 
 // Whether `packet` can be translated without a change of its `session`.
-bool CanTranslate(ReplicatedTable& table, const TransitPacket& packet,
-                  const nat::Session& session) {
+bool CanTranslate(const TransitPacket& packet, const nat::Session& session) {
   using packet::PacketKind;
   const PacketKind kind = packet.view.kind;
   // An outbound error can be a message of the host agent.
   if ((kind == PacketKind::kIcmpError && packet.IsOutbound()) ||
       (packet.CanOpenSession() &&
        !session.HasCommittedNumber(packet.header.marks.connection_number)) ||
-      !session.CanTranslate() || session.is_expiring || session.NeedsRenewalFor(packet.view)) {
+      !session.CanTranslate() || session.is_expiring ||
+      nat::NeedsRenewalFor(session, packet.view)) {
     return false;
   }
   return packet.IsOutbound() ? session.vm == packet.header.vm
-                             : !table.nat().tracker().IsVmUnreachable(session);
+                             : !nat::PacketTracker::IsVmUnreachable(session);
 }
 
 // Returns the header with which `packet`, which has no session here, looks for one on another
@@ -69,7 +69,7 @@ bool TryTranslateAsBuddy(Time now, SliceContext& context, ReplicatedTable& table
     if (header) emitter.RelayPacket({packet.view, *header});
     return header.has_value();
   }
-  if (!CanTranslate(table, packet, *session)) return false;
+  if (!CanTranslate(packet, *session)) return false;
   // The owner gets this with the buddy's activity, and so expires no session too early.
   table.sessions().lifetimes().RecordUnseenPackets(now);
   if (packet.IsOutbound()) {

@@ -47,7 +47,7 @@ void Emitter::TranslateInbound(const TransitPacket& packet, const nat::Session& 
 }
 
 fastpath::SessionStart Emitter::GetStart(const nat::Session& session) const {
-  return {table_.fast_table().GetCommitTimeNs(table_.sessions().GetId(session)),
+  return {table_.sessions().publisher().GetCommitTimeNs(session),
           session.connection_number.IsSet()};
 }
 

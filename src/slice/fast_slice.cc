@@ -8,8 +8,6 @@
 namespace shardnat::slice {
 namespace {
 
-constexpr Duration kRecheckInterval = 1s;
-
 struct MessageHeader {
   SliceId slice{};
   uint16_t is_report = 0;
@@ -20,10 +18,23 @@ struct MessageHeader {
 void FastSlice::PrepareChange(ReplicatedTable& table, bool is_owner) {
   lease_end_time_ = Time::min();
   slice_writer_.SetLeaseEnd(lease_end_time_);
-  if (std::exchange(table_, &table) != &table) table.fast_table().Activate();
+  if (std::exchange(table_, &table) != &table) {
+    table.sessions().ReserveCapacity(0);
+    slice_writer_.ActivateTable(table.sessions().table_id(), /*is_complete=*/false);
+  }
   if (activity_puller_) activity_puller_->AbandonLastReport();
   activity_puller_.reset();
   if (is_owner) activity_puller_.emplace(table.nat());
+}
+
+uint32_t FastSlice::GetSessionCount() const {
+  return table_ == nullptr ? 0 : table_->sessions().GetSessionCount();
+}
+
+void FastSlice::RecordCommitTimes(Time now) {
+  nat::SessionPublisher& publisher = table_->sessions().publisher();
+  publisher.RecordCommitTimes(now, /*can_translate=*/activity_puller_ || now < lease_end_time_);
+  slice_writer_.SetTableCommitTime(publisher.table_commit_time_ns());
 }
 
 uint16_t FastSlice::AllocateIpId(Ipv4Address public_address, Ipv4Address remote_address) const {
@@ -34,7 +45,7 @@ void FastSlice::SetLease(Time end_time, bool ip_id_parity) {
   lease_end_time_ = end_time;
   ip_id_parity_ = ip_id_parity;
   slice_writer_.SetIpIdParity(ip_id_parity);
-  table_->fast_table().PublishCompleteness(table_->closure().IsWithholdingPorts());
+  slice_writer_.SetComplete(!table_->closure().IsWithholdingPorts());
   slice_writer_.SetLeaseEnd(end_time);
 }
 
@@ -54,45 +65,20 @@ bool FastSlice::HandleMessage(Time now, store::ReplicaId sender, Bytes message,
 std::vector<uint8_t> FastSlice::AnswerRequest(Time now, const ActivityRequest& request) const {
   bool is_retired = false;
   if (previous_table_ != nullptr) {
-    const fastpath::TableGeneration generation = previous_table_->fast_table().generation();
+    const nat::TableId table_id = previous_table_->sessions().table_id();
     // The owner may take a retired table's report for this replica's last, which is wrong if the
-    // current table can translate. A report of another generation makes it assume unseen packets.
+    // current table can translate. A report of another table makes it assume unseen packets.
     const bool is_current_empty = table_->sessions().GetSessionCount() == 0;
-    is_retired = request.generation == 0 ? request.finished_generation != generation
-                                         : request.generation == generation && is_current_empty;
+    is_retired = request.table == 0 ? request.finished_table != table_id
+                                    : request.table == table_id && is_current_empty;
   }
   const ReplicatedTable& table = is_retired ? *previous_table_ : *table_;
   return AnswerActivityRequest(
       now, request,
-      {table.sessions(), table.fast_table(),
-       slice_writer_.GetLastPacketTime(now).value_or(Time::min()), is_retired});
-}
-
-void FastSlice::RecheckWorkerSessions(Time now) {
-  if (now < next_recheck_time_) return;
-  next_recheck_time_ = now + kRecheckInterval;
-  table_->fast_table().RestartMissingSessionScan();
-}
-
-bool FastSlice::InstallSomeMissingSessions() {
-  constexpr int kStepSize = 256;
-  nat::SessionTable& sessions = table_->sessions();
-  for (int count = 0; count < kStepSize; ++count) {
-    const std::optional<nat::SessionId> id = table_->fast_table().FindNextMissingSession();
-    if (!id) return false;
-    sessions.MirrorSession(*sessions.GetSession(*id));
-  }
-  return true;
+      {table.sessions(), slice_writer_.GetLastPacketTime(now).value_or(Time::min()), is_retired});
 }
 
 Time FastSlice::Poll(Time now, std::optional<store::ReplicaId> buddy, MessageSender send_request) {
-  RecheckWorkerSessions(now);
-  const Time deadline = PollActivity(now, buddy, send_request);
-  return InstallSomeMissingSessions() ? now : deadline;
-}
-
-Time FastSlice::PollActivity(Time now, std::optional<store::ReplicaId> buddy,
-                             MessageSender send_request) {
   if (!activity_puller_ || !buddy) return kNever;
   if (const std::optional<ActivityRequest> request = activity_puller_->TakeRequest(now, *buddy)) {
     send_request(BuildMessage(/*is_report=*/false, wire::EncodeRecord(*request)));

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "absl/functional/function_ref.h"
+#include "fastpath/slice_writer.h"
 #include "slice/activity_exchange.h"
 
 namespace shardnat::slice {
@@ -16,25 +17,22 @@ class FastSlice {
  public:
   using MessageSender = absl::FunctionRef<void(Bytes message)>;
 
-  // `session_writer` must outlive the object.
-  FastSlice(const fastpath::TableSet& tables, fastpath::SessionWriter& session_writer, SliceId id,
-            Ipv4Prefix prefix)
-      : tables_(tables),
-        session_writer_(session_writer),
-        id_(id),
-        slice_writer_(tables, id, prefix) {}
+  // `pool` must outlive the object.
+  FastSlice(const fastpath::TableSet& tables, nat::SessionPool& pool, SliceId id, Ipv4Prefix prefix)
+      : tables_(tables), pool_(pool), id_(id), slice_writer_(tables, id, prefix) {}
 
   // For the Slice.
 
-  std::unique_ptr<FastTable> CreateTable() {
-    return std::make_unique<FastTable>(id_, slice_writer_, session_writer_);
-  }
+  nat::SessionPool& pool() const { return pool_; }
+  uint32_t GetSessionCount() const;  // Of the slice's table.
   // Must precede any change of the role, and any replacement of the table. Nothing is
   // translated until the next SetLease(). `table` must stay valid until the next call.
   void PrepareChange(ReplicatedTable& table, bool is_owner);
   // `table` was the slice's before the current one, and can still report its activity. May be null.
   void SetPreviousTable(const ReplicatedTable* table) { previous_table_ = table; }
   bool AwaitsLastReport() const { return activity_puller_ && activity_puller_->AwaitsLastReport(); }
+  // See nat::SessionPublisher::RecordCommitTimes().
+  void RecordCommitTimes(Time now);
   void SetSoleHolderVersion(MapVersion version) { slice_writer_.SetSoleHolderVersion(version); }
   uint16_t AllocateIpId(Ipv4Address public_address, Ipv4Address remote_address) const;
 
@@ -42,7 +40,7 @@ class FastSlice {
 
   // See replication::Replica::GetTranslationEndTime(). The replicas' `ip_id_parity` must differ.
   void SetLease(Time end_time, bool ip_id_parity);
-  bool HasLease(Time now) const { return now < lease_end_time_; }
+
   // `message` is from another replica. Returns false if it is malformed.
   bool HandleMessage(Time now, store::ReplicaId sender, Bytes message, MessageSender reply);
   // `buddy` is that of the slice's record. Returns the time of the next call.
@@ -55,20 +53,16 @@ class FastSlice {
 
  private:
   std::vector<uint8_t> AnswerRequest(Time now, const ActivityRequest& request) const;
-  void RecheckWorkerSessions(Time now);
-  // Returns whether more sessions may fit.
-  bool InstallSomeMissingSessions();
-  Time PollActivity(Time now, std::optional<store::ReplicaId> buddy, MessageSender send_request);
   std::vector<uint8_t> BuildMessage(bool is_report, Bytes body) const;
 
   const fastpath::TableSet tables_;
-  fastpath::SessionWriter& session_writer_;
+  nat::SessionPool& pool_;
   const SliceId id_;
   fastpath::SliceWriter slice_writer_;
   ReplicatedTable* table_ = nullptr;
   const ReplicatedTable* previous_table_ = nullptr;
   std::optional<ActivityPuller> activity_puller_;  // Only as owner.
-  Time next_recheck_time_ = Time::min();
+
   Time lease_end_time_ = Time::min();
   bool ip_id_parity_ = false;
 };

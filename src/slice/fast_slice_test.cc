@@ -230,13 +230,14 @@ TEST_F(FastSliceTest, SnapshotTranslatesOnceItIsInstalled) {
   EXPECT_EQ(SendReply(learner), Counter::kUnsolicitedPacket);
 }
 
-TEST_F(FastSliceTest, SessionBeyondTheCapacityIsLeftToTheWorker) {
-  Shard small_buddy(/*session_capacity=*/1);
-  small_buddy.replica.now = owner_->replica.now;
-  buddy_ = &small_buddy;
+TEST_F(FastSliceTest, ReplacedTableReturnsItsCapacity) {
   OpenFlow(MakeSegment(tcp::kSyn));
   OpenFlow(MakeDatagram());
-  EXPECT_EQ(SendReply(small_buddy), Counter::kPassedToWorker);
+  Shard learner(/*session_capacity=*/2);
+  learner.replica.now = owner_->replica.now;
+  for (int count = 0; count < 3; ++count) learner.replica.InstallSnapshot(owner_->replica);
+  EXPECT_EQ(SendReply(learner), Counter::kInboundTranslated);
+  EXPECT_EQ(learner.replica.pool.GetFreeCapacity(), 0);
 }
 
 }  // namespace

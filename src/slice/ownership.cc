@@ -50,15 +50,8 @@ Ownership::Ownership(Time now, Epoch epoch, replication::OwnershipCause cause,
 void Ownership::StopOwning(Time now) {
   wait_limiter_.ReturnAllPackets(now);
   ReturnIncompletePackets(now, context_, emitter_);
-  table_.fast_table().ReleaseAllSessions();
-  OpenFlushedSessions();
+  sessions_.publisher().ReleaseAllSessions();
   table_.StopOwning();
-}
-
-void Ownership::OpenFlushedSessions() {
-  for (const nat::SessionId id : table_.fast_table().TakeFlushedSessions()) {
-    if (const nat::Session* session = sessions_.GetSession(id)) sessions_.MirrorSession(*session);
-  }
 }
 
 void Ownership::HandleMapChange() {
@@ -74,7 +67,7 @@ void Ownership::HandleMapChange() {
 }
 
 void Ownership::HandleVmChange(VmId vm) {
-  if (sessions_.vm_index().CountSessions(vm) > 0) LogVmLocation(context_.output, vm, log_);
+  if (sessions_.CountSessions(vm) > 0) LogVmLocation(context_.output, vm, log_);
 }
 
 bool Ownership::HandleAnnouncement(Bytes message) {
@@ -82,7 +75,7 @@ bool Ownership::HandleAnnouncement(Bytes message) {
   if (!location) return false;
   context_.output.AdoptVmLocation(*location);  // The buddy may have relayed it.
   const VmId vm = location->attachment.vm;
-  if (sessions_.vm_index().CountSessions(vm) == 0) {
+  if (sessions_.CountSessions(vm) == 0) {
     context_.output.SendAnnouncementAck(*location);
   } else if (log_.CanAdmit()) {  // Otherwise the host repeats it.
     announcements_.emplace_back(LogVmLocation(context_.output, vm, log_), *location);
@@ -105,7 +98,7 @@ MapVersion Ownership::GetSoleHolderVersion() const {
 Time Ownership::Poll(Time now, InputState input_state) {
   wait_limiter_.DiscardExpiredPackets(now);
   Time deadline = sessions_.EndDueQuarantines(now);
-  OpenFlushedSessions();
+  sessions_.publisher().OpenFlushedSessions();
   if (!context_.output.HasLease(now)) return deadline;
 
   nat::SessionExpiry& expiry = table_.nat().expiry();
@@ -133,7 +126,7 @@ Time Ownership::Poll(Time now, InputState input_state) {
   if (const WaitingPacket* oldest = queues_.GetOldest()) {
     deadline = std::min(deadline, oldest->start_time + context_.settings.first_packet_timeout);
   }
-  return table_.fast_table().HasReleasedSessions() ? now : deadline;
+  return sessions_.publisher().HasReleasedSessions() ? now : deadline;
 }
 
 Time Ownership::ResumeWaiters(Time now, WaitCause cause) {
@@ -188,7 +181,7 @@ void Ownership::HandleCommit(Time now, replication::LogIndex commit_index) {
 
 void Ownership::HandleSessionConfirmed(Time now, nat::Session& session) {
   const QueueKey key{WaitCause::kSessionCommit, sessions_.GetId(session)};
-  table_.fast_table().ReleaseSession(key.id);
+  sessions_.publisher().ReleaseSession(key.id);
   const auto try_refuse_packet = [this](Time release_time, const TransitPacket& packet) {
     // If it expired on its way out, nothing would count it as refused.
     const Duration max_age = context_.settings.first_packet_timeout - kOutputAllowance;
@@ -215,7 +208,7 @@ void Ownership::HandleSessionConfirmed(Time now, nat::Session& session) {
 
 void Ownership::HandleSessionRemoved(Time now, nat::SessionId id, TenantId tenant) {
   admission_.quotas().RecordEndedSession(tenant);
-  table_.fast_table().ReleaseSession(id);
+  sessions_.publisher().ReleaseSession(id);
   queues_.ReleaseAllPackets(
       now, {WaitCause::kSessionCommit, id},
       [this](Time release_time, TransitPacket& packet) { ProcessPacket(release_time, packet); });

@@ -34,8 +34,6 @@ class Ownership final : private SessionObserver, private PacketProcessor {
   const WaitQueues& queues() const { return queues_; }
 
  private:
-  // See FastTable::HoldSession().
-  void OpenFlushedSessions();
   void HandleSessionConfirmed(Time now, nat::Session& session) override;
   void HandleSessionEnded(TenantId tenant) override {
     admission_.quotas().RecordEndedSession(tenant);

@@ -142,7 +142,7 @@ void PacketPath::ProcessInbound(Time now, TransitPacket& packet) {
   }
   if (session->status == nat::SessionStatus::kUnconfirmed) {
     QueueForSession(now, packet, *session);
-  } else if (!session->CanTranslate() || tracker_.IsVmUnreachable(*session)) {
+  } else if (!session->CanTranslate() || nat::PacketTracker::IsVmUnreachable(*session)) {
     context_.drops.Add(Drop::kInboundWithoutSession);
   } else if (nat::IsTtlExpired(packet.view)) {
     emitter_.AnswerExpiredTtl(now, packet);

@@ -34,7 +34,7 @@ class TableSnapshotReader : public replication::SnapshotReader {
       : unread_version_floor_(table.GetVersionFloor()),
         closure_reader_(table.closure().StartSnapshot()),
         referral_reader_(table.referrals().StartSnapshot()),
-        location_reader_(StartVmLocationSnapshot(worker, table.sessions().vm_index().ListVms())),
+        location_reader_(StartVmLocationSnapshot(worker, table.sessions().ListVms())),
         scan_(table.nat()) {}
 
   bool IsFinished() const override { return scan_.IsFinished(); }
@@ -65,9 +65,11 @@ class TableSnapshotReader : public replication::SnapshotReader {
 ReplicatedTable::ReplicatedTable(const SliceContext& context, Random random, Time now,
                                  nat::FlowEventSink* flow_events, FastSlice& fast_slice)
     : context_(context),
-      fast_table_(fast_slice.CreateTable()),
-      nat_(context.settings.nat, context.prefix, std::move(random), now, *this, *fast_table_,
-           flow_events) {}
+
+      nat_(context.settings.nat, context.prefix, std::move(random), now, *this, fast_slice.pool(),
+           flow_events) {
+  nat_.applier().SetReplacedCount(fast_slice.GetSessionCount());
+}
 
 absl::Status ReplicatedTable::ApplyRecord(Time now, Bytes bytes,
                                           replication::RecordPosition position) {

@@ -33,11 +33,7 @@ class ReplicatedTable : private nat::SessionDelegate {
   const nat::SessionReplica& nat() const { return nat_; }
   nat::SessionTable& sessions() { return nat_.table(); }
   const nat::SessionTable& sessions() const { return nat_.table(); }
-  FastTable& fast_table() const { return *fast_table_; }
-  // As nat::SessionTable::ReleaseMemoryStep(), for a table that is no longer the slice's.
-  bool ReleaseMemoryStep() {
-    return fast_table_->RemoveSomeSessions() && sessions().ReleaseMemoryStep();
-  }
+
   ReferralTable& referrals() { return referrals_; }
   const ReferralTable& referrals() const { return referrals_; }
   RateBuckets& rate_buckets() { return rate_buckets_; }
@@ -70,7 +66,7 @@ class ReplicatedTable : private nat::SessionDelegate {
   void HandleSessionRemoved(Time now, nat::SessionId id, const nat::Session& session) override;
 
   const SliceContext& context_;
-  std::unique_ptr<FastTable> fast_table_;
+
   nat::SessionReplica nat_;
   ReferralTable referrals_;
   RateBuckets rate_buckets_;

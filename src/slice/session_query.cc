@@ -16,7 +16,7 @@ bool IsMatch(const SessionFilter& filter, const nat::Session* session) {
 // The table learns of the fast path's packets only when the session's timer fires.
 Duration GetIdleDuration(Time now, const nat::SessionTable& table, const nat::Session& session) {
   const Duration duration = table.lifetimes().GetIdleDuration(now, session);
-  const std::optional<Time> time = table.mirror().ReadLastPacketTime(now, table.GetId(session));
+  const std::optional<Time> time = nat::ReadLastPacketTime(now, session);
   return time ? std::clamp(now - *time, Duration{}, duration) : duration;
 }
 

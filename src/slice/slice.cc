@@ -44,6 +44,7 @@ void Slice::ReplaceTable(std::unique_ptr<ReplicatedTable> table) {
   std::swap(table_, table);
   fast_slice_.PrepareChange(*table_, /*is_owner=*/false);
   if (table->sessions().GetSessionCount() == 0) return RetireTable(std::move(table));
+  table->sessions().ReleaseCapacity();
   replacement_time_ = last_poll_time_;
   SetPreviousTable(std::move(table));
 }
@@ -55,13 +56,13 @@ void Slice::SetPreviousTable(std::unique_ptr<ReplicatedTable> table) {
 }
 
 void Slice::RetireTable(std::unique_ptr<ReplicatedTable> table) {
-  if (!table->ReleaseMemoryStep()) retired_tables_.push_back(std::move(table));
+  if (!table->sessions().ReleaseMemoryStep()) retired_tables_.push_back(std::move(table));
 }
 
 Time Slice::ReleaseRetiredMemory(Time now) {
   if (previous_table_ && now > replacement_time_ + kLastReportTimeout) SetPreviousTable(nullptr);
   if (retired_tables_.empty()) return kNever;
-  if (retired_tables_.back()->ReleaseMemoryStep()) retired_tables_.pop_back();
+  if (retired_tables_.back()->sessions().ReleaseMemoryStep()) retired_tables_.pop_back();
   return now;
 }
 
@@ -101,8 +102,10 @@ void Slice::ApplyTimeoutPolicy() {
 Time Slice::Poll(Time now, InputState input_state) {
   last_poll_time_ = now;
   fast_slice_.SetSoleHolderVersion(ownership_ ? ownership_->GetSoleHolderVersion() : 0);
-  table_->fast_table().RecordCommitTimes(now, ownership_ || fast_slice_.HasLease(now));
-  if (staging_table_) staging_table_->fast_table().RecordCommitTimes(now, /*can_translate=*/false);
+  fast_slice_.RecordCommitTimes(now);
+  if (staging_table_) {
+    staging_table_->sessions().publisher().RecordCommitTimes(now, /*can_translate=*/false);
+  }
   table_->closure().EraseExpired(now);
   return std::min(
       {ownership_ ? ownership_->Poll(now, input_state) : table_->sessions().EndDueQuarantines(now),

@@ -21,9 +21,10 @@ struct FrameState {
 
 SHARDNAT_BPF_ARRAY(shard, fastpath::ShardEntry);
 SHARDNAT_BPF_ARRAY(slices, fastpath::SliceEntry);
-SHARDNAT_BPF_ARRAY(sessions, fastpath::Session);
-SHARDNAT_BPF_ARRAY(vms, fastpath::VmEntry);
-SHARDNAT_BPF_ARRAY(buckets, fastpath::Bucket);
+SHARDNAT_BPF_CHUNKED_ARRAY(sessions);
+SHARDNAT_BPF_CHUNKED_ARRAY(vms);
+SHARDNAT_BPF_ARRAY(buckets, fastpath::IndexBucket);
+SHARDNAT_BPF_ARRAY(addresses, fastpath::AddressBucket);
 SHARDNAT_BPF_ARRAY(cpus, fastpath::CpuEntry);
 SHARDNAT_BPF_ARRAY(admissions, fastpath::AdmissionEntry);
 SHARDNAT_BPF_ARRAY(listener, fastpath::Listener);
@@ -52,9 +53,15 @@ struct KernelMemory {
     if constexpr (std::is_same_v<Entry, SliceEntry>) map = &slices;
     if constexpr (std::is_same_v<Entry, Session>) map = &sessions;
     if constexpr (std::is_same_v<Entry, VmEntry>) map = &vms;
-    if constexpr (std::is_same_v<Entry, Bucket>) map = &buckets;
+    if constexpr (std::is_same_v<Entry, IndexBucket>) map = &buckets;
+    if constexpr (std::is_same_v<Entry, AddressBucket>) map = &addresses;
     if constexpr (std::is_same_v<Entry, CpuEntry>) map = &cpus;
     if constexpr (std::is_same_v<Entry, AdmissionEntry>) map = &admissions;
+    if constexpr (kChunkSize<Entry> != 0) {
+      map = bpf::FindValue<void>(map, index / kChunkSize<Entry>);
+      if (map == nullptr) return nullptr;
+      index %= kChunkSize<Entry>;
+    }
     return bpf::FindValue<Entry>(map, index);
   }
 
@@ -89,7 +96,6 @@ class FrameFinisher {
     }
     CountDatagram(shard_, cpu, verdict_.hop, is_left_to_worker_);
     CountOutcome(cpu, verdict_.outcome);
-    UnpinSession(cpu);
     return action;
   }
 

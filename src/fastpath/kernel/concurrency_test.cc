@@ -45,7 +45,7 @@ TestFlow GetFlow(uint32_t slice, uint32_t index) {
 }
 
 TestPacket MakeTestPacket(const TestFlow& flow, bool is_outbound, bool is_stable) {
-  const Binding& binding = flow.binding;
+  const TestBinding& binding = flow.binding;
   const Buffer datagram = is_outbound ? flow.EncapsulateOutbound(flow.BuildOutboundPacket())
                                       : flow.EncapsulateInbound(flow.BuildInboundPacket());
   const PacketBuffer expected = packet::BuildPacket(
@@ -91,7 +91,7 @@ class ConcurrencyTest : public os::NetworkNamespaceFixture {
     for (uint32_t slice = 0; slice < kWriterCount; ++slice) {
       writers.emplace_back([&worker = *workers[slice], slice](const std::stop_token& token) {
         const std::array flows = {GetFlow(slice, 1), GetFlow(slice, 2)};
-        std::optional<SessionIndex> index;
+        std::optional<nat::SessionId> index;
         for (size_t turn = 0; !token.stop_requested(); ++turn) {
           if (index) worker.sessions.RemoveSession(*index);
           index = worker.AddSession(flows[turn % 2]);

@@ -79,7 +79,7 @@ class EquivalenceTest : public os::NetworkNamespaceFixture,
     const SessionMode mode = DrawChance(3) ? SessionMode::kPassToWorker : SessionMode::kTranslate;
     const bool has_lease = !DrawChance(20);
     const bool is_complete = !DrawChance(5);
-    const std::optional<SessionIndex> previous_index = indexes_[number];
+    const std::optional<nat::SessionId> previous_index = indexes_[number];
     for (std::optional<TestWorker>& worker : workers_) {
       if (previous_index) worker->sessions.RemoveSession(*previous_index);
       indexes_[number] = previous_index && mode == SessionMode::kPassToWorker
@@ -177,7 +177,7 @@ class EquivalenceTest : public os::NetworkNamespaceFixture,
 
   // The kernel's clock affects its output only through the coarse time of a translated packet.
   Time GetKernelTime(Time start_time) const {
-    for (const Session& session : kernel_->tables().GetTable<Session>()) {
+    for (const Session& session : kernel_->tables().GetTable<Session>().first(2 * kFlowCount)) {
       start_time =
           std::max(start_time,
                    Time(Duration(int64_t{session.last_packet_time} << tunnel::kCoarseTimeShift)));
@@ -193,7 +193,7 @@ class EquivalenceTest : public os::NetworkNamespaceFixture,
     expected.resize(view.bytes.size());
     const bool is_outbound = direction == Direction::kOutbound;
     for (uint32_t number = 0; number < kFlowCount; ++number) {
-      const Binding binding = GetFlow(number).binding;
+      const TestBinding binding = GetFlow(number).binding;
       if (!indexes_[number] || binding.protocol != view.flow_protocol) continue;
       const auto endpoints = std::pair(view.flow_source, view.flow_destination);
       if (is_outbound &&
@@ -281,8 +281,10 @@ class EquivalenceTest : public os::NetworkNamespaceFixture,
 
   template <typename Entry>
   void ExpectEqualTables() const {
-    EXPECT_TRUE(std::ranges::equal(std::as_bytes(kernel_->tables().GetTable<Entry>()),
-                                   std::as_bytes(native_tables_.GetTable<Entry>())));
+    // The rest of the sessions' array is never used.
+    const size_t count = std::min<size_t>(native_tables_.GetTable<Entry>().size(), 2 * kFlowCount);
+    EXPECT_TRUE(std::ranges::equal(std::as_bytes(kernel_->tables().GetTable<Entry>().first(count)),
+                                   std::as_bytes(native_tables_.GetTable<Entry>().first(count))));
   }
 
   void ComparePaths(const Input& input) {
@@ -319,13 +321,14 @@ class EquivalenceTest : public os::NetworkNamespaceFixture,
   nat::Translator worker_translator_{nat::Settings(), [](Ipv4Address, Ipv4Address) { return 0; }};
   std::optional<KernelFastPath> kernel_;
   std::array<std::optional<TestWorker>, 2> workers_;
-  std::array<std::optional<SessionIndex>, kFlowCount> indexes_;
+  std::array<std::optional<nat::SessionId>, kFlowCount> indexes_;
   tunnel::Round round_ = random_();
 };
 
 TEST_P(EquivalenceTest, KernelAndWorkerProduceTheSameBytesAndSessionState) {
   // The native path has the round counters of one CPU. A datagram with a corrupted round displaces
   // a count only on the CPU that receives it, so with several CPUs the echoes would differ.
+  ASSERT_TRUE(kernel_->tables().ProvideEntry<VmEntry>(0));
   cpu_set_t original_cpus;
   ASSERT_EQ(sched_getaffinity(0, sizeof(original_cpus), &original_cpus), 0);
   ASSERT_TRUE(os::PinThreadToCpu(sched_getcpu()).ok());

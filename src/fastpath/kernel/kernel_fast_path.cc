@@ -26,13 +26,39 @@ constexpr const char* kMapName<Session> = "sessions";
 template <>
 constexpr const char* kMapName<VmEntry> = "vms";
 template <>
-constexpr const char* kMapName<Bucket> = "buckets";
+constexpr const char* kMapName<IndexBucket> = "buckets";
+template <>
+constexpr const char* kMapName<AddressBucket> = "addresses";
 template <>
 constexpr const char* kMapName<CpuEntry> = "cpus";
 template <>
 constexpr const char* kMapName<AdmissionEntry> = "admissions";
 
 }  // namespace
+
+template <typename Entry>
+absl::Status KernelFastPath::PrepareTable(uint32_t entry_count) {
+  if constexpr (kChunkSize<Entry> == 0) {
+    object_->SetEntryCount(kMapName<Entry>, entry_count);
+  } else {
+    ASSIGN_OR_RETURN(chunked_arrays_[kMapName<Entry>],
+                     bpf::ChunkedArray::Create(*object_, kMapName<Entry>,
+                                               {sizeof(Entry), entry_count, kChunkSize<Entry>}));
+  }
+  return absl::OkStatus();
+}
+
+template <typename Entry>
+absl::Status KernelFastPath::MapTable(std::span<Entry>& table) {
+  if constexpr (kChunkSize<Entry> == 0) {
+    ASSIGN_OR_RETURN(table, object_->MapArray<Entry>(kMapName<Entry>));
+  } else {
+    bpf::ChunkedArray* array = chunked_arrays_.at(kMapName<Entry>).get();
+    table = array->GetEntries<Entry>();
+    tables_.SetProvider<Entry>([array](uint32_t index) { return array->ProvideEntry(index); });
+  }
+  return absl::OkStatus();
+}
 
 absl::StatusOr<KernelFastPath> KernelFastPath::Load(const Config& config, const Listener& listener,
                                                     uint32_t queue_byte_count, Random& random) {
@@ -43,9 +69,11 @@ absl::StatusOr<KernelFastPath> KernelFastPath::Load(const Config& config, const 
   }
   ASSIGN_OR_RETURN(path.object_, bpf::Object::Open(bpf::GetShardProgram()));
   bpf::Object& object = *path.object_;
+  absl::Status status;
   path.tables_.VisitTables([&]<typename Entry>(std::span<Entry>&) {
-    object.SetEntryCount(kMapName<Entry>, GetEntryCount<Entry>(config, cpu_count));
+    status.Update(path.PrepareTable<Entry>(GetEntryCount<Entry>(config, cpu_count)));
   });
+  RETURN_IF_ERROR(status);
   object.SetEntryCount("token_buckets", kMaxAccountCount);
   object.SetEntryCount("next_hops", kMaxNextHopCount);
   object.SetEntryCount("worker_queues", path.queues_.size());
@@ -54,12 +82,7 @@ absl::StatusOr<KernelFastPath> KernelFastPath::Load(const Config& config, const 
   object.SetInnerMapTemplate("worker_queues", path.queues_.front()->GetDescriptor());
   RETURN_IF_ERROR(object.Load());
 
-  absl::Status status;
-  path.tables_.VisitTables([&]<typename Entry>(std::span<Entry>& table) {
-    const absl::StatusOr<std::span<Entry>> mapping = object.MapArray<Entry>(kMapName<Entry>);
-    status.Update(mapping.status());
-    if (mapping.ok()) table = *mapping;
-  });
+  path.tables_.VisitTables([&](auto& table) { status.Update(path.MapTable(table)); });
   RETURN_IF_ERROR(status);
   path.tables_.shard().settings = MakeSettings(config, random);
   ASSIGN_OR_RETURN(const std::span<Listener> listeners, object.MapArray<Listener>("listener"));

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
 
+#include "bpf/chunked_array.h"
 #include "bpf/object.h"
 #include "bpf/wakeup_state.h"
 #include "bpf/worker_queue.h"
@@ -36,9 +38,15 @@ class KernelFastPath {
  private:
   KernelFastPath() = default;
 
+  // Before and after the program is loaded.
+  template <typename Entry>
+  absl::Status PrepareTable(uint32_t entry_count);
+  template <typename Entry>
+  absl::Status MapTable(std::span<Entry>& table);
   absl::Status ConnectQueues() const;
 
   std::unique_ptr<bpf::Object> object_;
+  std::map<std::string, std::unique_ptr<bpf::ChunkedArray>> chunked_arrays_;  // By map name.
   std::vector<std::unique_ptr<bpf::WorkerQueue>> queues_;
   std::span<bpf::WakeupState> wakeup_states_;
   TableSet tables_;

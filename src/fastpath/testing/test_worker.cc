@@ -23,15 +23,15 @@ TestFlow::TestFlow(uint32_t number, packet::Protocol protocol, SliceId slice, ui
                 .host_address = {Ipv4Address::FromOctets(10, 64, 0, 1).value + vm % 2000},
                 .host_port = 7000,
                 .key_id = GetTestKey().id};
-  binding = {.tenant = attachment.tenant,
-             .inside_address = {Ipv4Address::FromOctets(10, 0, 0, 2).value + vm / 7},
-             .remote_address = {Ipv4Address::FromOctets(203, 0, 113, 0).value + number % 251},
-             .public_address = {GetPrefix(slice).base.value + number % 16},
-             .inside_port = static_cast<uint16_t>(1000 + number / 251),
-             .remote_port = static_cast<uint16_t>(protocol == packet::Protocol::kIcmp ? 0 : 443),
-             .public_port = static_cast<uint16_t>(1024 + number / 16),
-             .slice = slice,
-             .protocol = protocol};
+  binding = {{.tenant = attachment.tenant,
+              .inside_address = {Ipv4Address::FromOctets(10, 0, 0, 2).value + vm / 7},
+              .remote_address = {Ipv4Address::FromOctets(203, 0, 113, 0).value + number % 251},
+              .public_address = {GetPrefix(slice).base.value + number % 16},
+              .inside_port = static_cast<uint16_t>(1000 + number / 251),
+              .remote_port = static_cast<uint16_t>(protocol == packet::Protocol::kIcmp ? 0 : 443),
+              .public_port = static_cast<uint16_t>(1024 + number / 16),
+              .protocol = protocol},
+             slice};
 }
 
 packet::PacketBuffer TestFlow::BuildOutboundPacket(packet::PacketSpec spec) const {
@@ -86,23 +86,22 @@ VmLocation TestFlow::GetLocation() const {
 
 TestWorker::TestWorker(const TableSet& tables, uint32_t worker_index)
     : vms(tables, worker_index, [this](VmId vm) { return locations[vm]; }),
-      sessions(tables, worker_index, vms),
+      pool(tables.GetSessionMemory(), worker_index, vms),
       slice(tables, static_cast<SliceId>(worker_index),
-            TestFlow::GetPrefix(static_cast<SliceId>(worker_index))),
-      generation(slice.CreateGeneration()) {
+            TestFlow::GetPrefix(static_cast<SliceId>(worker_index))) {
   SetClusterKeys(tables, {&GetTestKey(), 1});
   tables.shard().routers.SetRouters(
       std::array{wire::RouterAddress{kTestRouter, kTestRouterEndpoint}});
   ReportWorkerProgress(tables, worker_index, kNever, kNever);
-  slice.ActivateTable(generation, /*is_complete=*/true);
+  slice.ActivateTable(sessions.table_id(), /*is_complete=*/true);
+  slice.SetTableCommitTime(0);
   slice.SetLeaseEnd(kNever);
 }
 
-std::optional<SessionIndex> TestWorker::AddSession(const TestFlow& flow, SessionMode mode) {
+std::optional<nat::SessionId> TestWorker::AddSession(const TestFlow& flow, SessionMode mode) {
   SetLocation(flow.attachment.vm, flow.GetLocation());
-  Binding binding = flow.binding;
-  binding.generation = generation;
-  return sessions.AddSession(binding, flow.attachment.vm, mode);
+
+  return sessions.AddSession(flow.binding, flow.attachment.vm, mode);
 }
 
 void TestWorker::SetLocation(VmId vm, const VmLocation& location) {

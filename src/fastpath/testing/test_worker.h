@@ -2,8 +2,9 @@
 
 #include <map>
 
-#include "fastpath/session_writer.h"
 #include "fastpath/slice_writer.h"
+#include "fastpath/testing/test_sessions.h"
+#include "fastpath/vm_writer.h"
 #include "packet/testing/packet_builder.h"
 #include "tunnel/datagram.h"
 
@@ -15,6 +16,10 @@ inline constexpr Endpoint kTestRouterEndpoint{Ipv4Address::FromOctets(10, 64, 20
 
 // The same in every run.
 const tunnel::ClusterKey& GetTestKey();
+
+struct TestBinding : nat::SessionHeader {
+  SliceId slice{};
+};
 
 // A flow whose fields are all derived from its number, which is below 2^20.
 struct TestFlow {
@@ -36,7 +41,7 @@ struct TestFlow {
   VmLocation GetLocation() const;
 
   tunnel::AttachmentId attachment;
-  Binding binding;
+  TestBinding binding;
 };
 
 // The writers of one worker, which owns the slice with the worker's index as its id. The slice's
@@ -46,15 +51,15 @@ class TestWorker {
   TestWorker(const TableSet& tables, uint32_t worker_index);
 
   // Also sets the location of the flow's VM.
-  std::optional<SessionIndex> AddSession(const TestFlow& flow,
-                                         SessionMode mode = SessionMode::kTranslate);
+  std::optional<nat::SessionId> AddSession(const TestFlow& flow,
+                                           SessionMode mode = SessionMode::kTranslate);
   void SetLocation(VmId vm, const VmLocation& location);
 
   std::map<VmId, VmLocation> locations;
   VmWriter vms;
-  SessionWriter sessions;
+  nat::SessionPool pool;
+  TestSessions sessions{pool};
   SliceWriter slice;
-  TableGeneration generation;  // Of the sessions that AddSession() adds.
 };
 
 }  // namespace shardnat::fastpath

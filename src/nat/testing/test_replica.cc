@@ -10,6 +10,17 @@ packet::FlowKey MakeExampleFlow(uint32_t number, uint32_t tenant, Endpoint remot
   return {TenantId{tenant}, packet::Protocol::kTcp, inside, remote};
 }
 
+Session MakeExampleSession(uint32_t number) {
+  const packet::FlowKey flow = MakeExampleFlow(number);
+  return Session{{.tenant = flow.tenant,
+                  .inside_address = flow.inside.address,
+                  .remote_address = flow.remote.address,
+                  .public_address = {kExamplePublicAddress.value + (number >> 16)},
+                  .inside_port = flow.inside.port,
+                  .remote_port = flow.remote.port,
+                  .public_port = static_cast<uint16_t>(number)}};
+}
+
 uint64_t TestReplica::AppendRecord(Bytes record) {
   unsent_records.emplace_back(record.begin(), record.end());
   return ++last_log_index;

@@ -5,6 +5,7 @@
 
 #include "nat/session_replica.h"
 #include "nat/snapshot_scan.h"
+#include "nat/testing/test_pool.h"
 #include "packet/testing/example_endpoints.h"
 #include "packet/testing/packet_builder.h"
 
@@ -16,17 +17,20 @@ inline constexpr Ipv4Address kExamplePublicAddress = Ipv4Address::FromOctets(198
 packet::FlowKey MakeExampleFlow(uint32_t number, uint32_t tenant = 1,
                                 Endpoint remote = packet::kExampleServer);
 
+// A TCP session of MakeExampleFlow(number), with a public endpoint of its own.
+Session MakeExampleSession(uint32_t number);
+
 // A replica whose log the test delivers and commits. No fast path translates its packets, and its
 // hosts answer each query at once.
 class TestReplica : private SessionDelegate,
-                    private SessionMirror,
+                    private TestPool,
                     public VmProber,
                     public SessionReplica {
  public:
   explicit TestReplica(const Settings& settings, uint8_t prefix_length = 32, Time now = {},
                        FlowEventSink* flow_events = nullptr)
       : SessionReplica(settings, {kExamplePublicAddress, prefix_length},
-                       Random(now.time_since_epoch().count()), now, *this, *this, flow_events) {}
+                       Random(now.time_since_epoch().count()), now, *this, pool, flow_events) {}
 
   uint64_t AppendRecord(Bytes record) override;
   void HandleSessionConfirmed(Time /*now*/, Session& /*session*/) override { ++confirmed_count; }
@@ -52,14 +56,9 @@ class TestReplica : private SessionDelegate,
   bool is_buddy_reporting = true;
 
  private:
-  void UpdateSession(SessionId /*id*/, const Session& /*session*/, bool /*is_vm_silent*/) override {
-  }
-  void RemoveSession(SessionId /*id*/) override {}
-  std::optional<Time> ReadLastPacketTime(Time /*now*/, SessionId /*id*/) const override {
-    return std::nullopt;
-  }
   void SendReachabilityQuery(const Session& session, Duration /*idle_duration*/) override {
-    table().timers().reachability().RecordContact(session.last_packet_tick, session);
+    ReachabilityChecks::RecordContact(session.last_packet_tick,
+                                      *table().GetSession(table().GetId(session)));
   }
 };
 

@@ -18,17 +18,15 @@ class TestDataPath final : private DataPath::Handler,
                            private PacketSink {
  public:
   TestDataPath() {
-    slice_.ActivateTable(generation_, /*is_complete=*/false);
+    slice_.ActivateTable(sessions.table_id(), /*is_complete=*/false);
+    slice_.SetTableCommitTime(0);
     slice_.SetLeaseEnd(kNever);
     path.Poll(now, InputState::kDrained, kNever);
   }
 
-  fastpath::SessionIndex AddSession(
-      const fastpath::TestFlow& flow,
-      fastpath::SessionMode mode = fastpath::SessionMode::kTranslate) {
-    fastpath::Binding binding = flow.binding;
-    binding.generation = generation_;
-    return path.sessions().AddSession(binding, flow.attachment.vm, mode).value();
+  nat::SessionId AddSession(const fastpath::TestFlow& flow,
+                            fastpath::SessionMode mode = fastpath::SessionMode::kTranslate) {
+    return sessions.AddSession(flow.binding, flow.attachment.vm, mode).value();
   }
 
   // Replaces the page of the VM.
@@ -93,7 +91,6 @@ class TestDataPath final : private DataPath::Handler,
   const fastpath::TableSet tables_ = fastpath::TableSet::Allocate(
       {.session_capacity = 16, .vm_capacity = 16, .slice_capacity = 2}, random_, arena_);
   fastpath::SliceWriter slice_{tables_, SliceId{0}, fastpath::TestFlow::GetPrefix(SliceId{0})};
-  const fastpath::TableGeneration generation_ = slice_.CreateGeneration();
   wire::LinkSet links_{{wire::MakePeerId(config.id, 0), 1, config.cluster_keys},
                        random_.Fork(),
                        *this,
@@ -105,6 +102,7 @@ class TestDataPath final : private DataPath::Handler,
 
  public:
   DataPath path{config, 1, 0, {tables_, this}, announcer_, maps_, *this, *this, *this};
+  fastpath::TestSessions sessions{path.sessions()};
 };
 
 }  // namespace shardnat::shard

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/concatenate.h"
+#include "fastpath/vm_writer.h"
 #include "packet/checksum.h"
 #include "slice/testing/scripted_replica.h"
 
@@ -23,8 +24,8 @@ struct FastPath {
   nat::Arena arena;
   fastpath::TableSet tables = fastpath::TableSet::Allocate({}, random, arena);
   fastpath::VmWriter vm_writer{tables, 0, [](VmId /*vm*/) { return fastpath::VmLocation(); }};
-  fastpath::SessionWriter session_writer{tables, 0, vm_writer};
-  FastSlice slice{tables, session_writer, kSliceA, GetPrefix(kSliceA)};
+  nat::SessionPool pool{tables.GetSessionMemory(), 0, vm_writer};
+  FastSlice slice{tables, pool, kSliceA, GetPrefix(kSliceA)};
 };
 
 // An owner whose log records are applied to its buddy at once.

@@ -52,7 +52,7 @@ ScriptedReplica::ScriptedReplica(SliceId id, const Settings& settings, uint32_t 
     : tables(fastpath::TableSet::Allocate(
           {.session_capacity = fast_path_capacity, .vm_capacity = 1024, .slice_capacity = 3},
           random, arena)),
-      fast_slice(tables, session_writer, id, GetPrefix(id)),
+      fast_slice(tables, pool, id, GetPrefix(id)),
       slice(id, GetPrefix(id), settings, kLease, Random(ToNumber(id)), now, *this, nullptr,
             fast_slice),
       id_(id) {

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "fastpath/vm_writer.h"
 #include "packet/testing/packet_builder.h"
 #include "quota/testing/fake_log.h"
 #include "slice/fast_slice.h"
@@ -46,7 +47,7 @@ class ScriptedReplica : private SliceOutput {
 
   // Starts as a buddy, with map version 1, in which A is the home.
   explicit ScriptedReplica(SliceId id, const Settings& settings = {},
-                           uint32_t fast_path_capacity = 1 << 16);
+                           uint32_t fast_path_capacity = 1 << 18);
 
   void StartOwning(replication::OwnershipCause cause = replication::OwnershipCause::kCreation);
   // Commits the log, after applying its new records to `buddy` if that is not null.
@@ -81,7 +82,7 @@ class ScriptedReplica : private SliceOutput {
   nat::Arena arena;
   fastpath::TableSet tables;
   fastpath::VmWriter vm_writer{tables, 0, [this](VmId /*vm*/) { return vm_location; }};
-  fastpath::SessionWriter session_writer{tables, 0, vm_writer};
+  nat::SessionPool pool{tables.GetSessionMemory(), 0, vm_writer};
   FastSlice fast_slice;
   Slice slice;
   // If so, it gets the activity reports of a buddy that translates nothing.

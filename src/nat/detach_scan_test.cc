@@ -1,4 +1,4 @@
-#include "nat/vm_index.h"
+#include "nat/detach_scan.h"
 
 #include <gtest/gtest.h>
 
@@ -7,7 +7,7 @@
 namespace shardnat::nat {
 namespace {
 
-TEST(VmIndexTest, DetachEndsOnlyItsVmsSessionsWhileOthersChange) {
+TEST(DetachScanTest, DetachEndsOnlyItsVmsSessionsWhileOthersChange) {
   constexpr uint32_t kSessionCount = 9'000;
   constexpr uint32_t kVmCount = 3;
   Time now;
@@ -24,8 +24,8 @@ TEST(VmIndexTest, DetachEndsOnlyItsVmsSessionsWhileOthersChange) {
   detaches.RecordDetach(now, VmId{0});
   detaches.Poll(now += DetachHistory::kDelay, [&](VmId vm) { owner.expiry().HandleDetach(vm); });
   owner.Poll(now);
-  // The scan runs from the newest session, and has stopped among these.
-  for (uint32_t index = kSessionCount - 3'000; index < kSessionCount; ++index) {
+  // The scan has stopped among these.
+  for (uint32_t index = 0; index < 3'000; ++index) {
     Session* session = owner.table().FindByFlow(MakeExampleFlow(index));
     if (session->status == SessionStatus::kLive) owner.logger().Delete(*session);
   }
@@ -33,7 +33,7 @@ TEST(VmIndexTest, DetachEndsOnlyItsVmsSessionsWhileOthersChange) {
     owner.CommitLog(now);
     owner.RunTimers(now += 10ms);
   }
-  for (uint32_t index = 0; index < kSessionCount - 3'000; ++index) {
+  for (uint32_t index = 3'000; index < kSessionCount; ++index) {
     ASSERT_EQ(owner.table().FindByFlow(MakeExampleFlow(index)) == nullptr, index % kVmCount == 0);
   }
 }

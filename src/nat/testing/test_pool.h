@@ -1,0 +1,32 @@
+#pragma once
+
+#include "nat/arena.h"
+#include "nat/session_pool.h"
+
+namespace shardnat::nat {
+
+// A pool for one worker, which no fast path reads and which has room for any number of VMs.
+class TestPool : private VmRegistry {
+ public:
+  // `capacity` is a multiple of kSessionsPerPage.
+  explicit TestPool(uint32_t capacity = 1 << 20) : pool(AllocateMemory(capacity), 0, *this) {}
+
+ private:
+  SessionMemory AllocateMemory(uint32_t capacity) {
+    const uint32_t bucket_count = SessionMemory::GetBucketsPerWorker(capacity);
+    return {.entries = arena_.AllocateArray<Session>(size_t{2} * capacity),
+            .buckets = arena_.AllocateArray<IndexBucket>(bucket_count),
+            .index = {{0x243f'6a88'85a3'08d3, 0x1319'8a2e'0370'7345}, bucket_count, 1},
+            .capacity_per_worker = capacity};
+  }
+  std::optional<uint32_t> AddReference(VmId /*vm*/) override { return 0; }
+  void RemoveReference(uint32_t /*vm_index*/) override {}
+  bool HasRoom() const override { return true; }
+
+  Arena arena_;
+
+ public:
+  SessionPool pool;
+};
+
+}  // namespace shardnat::nat
