@@ -103,5 +103,23 @@ TEST_P(OverloadTest, ShortBurstLosesNoPacket) {
 INSTANTIATE_TEST_SUITE_P(Protocols, OverloadTest,
                          testing::Values(Protocol::kTcp, Protocol::kUdp, Protocol::kIcmp));
 
+TEST(PollBudgetTest, WorkersThatRunOneSlicesTimersInEachIterationRecoverFromACrash) {
+  Scenario sim({.shard_count = 3});
+  sim.RunFor(1s);
+  for (int index = 0; index < 3; ++index) {
+    sim.cluster().GetCore<shard::ShardWorker>(Node::Shard(index)).SetPollBudget([] {
+      return true;
+    });
+  }
+  const Flow& flow = sim.ConnectFlow(sim.PlaceOnSlice({sim.GetVm(), Protocol::kUdp}, kSlice));
+  sim.cluster().CrashNode(sim.GetOwner(kSlice));
+  sim.RunFor(1s);
+
+  EXPECT_TRUE(sim.cluster().IsProtected(kSlice));
+  sim.traffic().SendPacket(flow, Side::kServer);
+  sim.ConnectFlow(sim.PlaceOnSlice({sim.GetVm(), Protocol::kTcp}, kSlice));
+  EXPECT_EQ(flow.undelivered_count, 0);
+}
+
 }  // namespace
 }  // namespace shardnat::sim
