@@ -22,6 +22,7 @@ class NativeFastPath {
   Entry* GetEntry(uint32_t index) const {
     return tables_.GetEntry<Entry>(index);
   }
+  static uint32_t GetCpuIndex() { return 0; }
   uint64_t* GetTokenBucket(Account account) { return &token_buckets_[account]; }
 
  private:

@@ -10,6 +10,7 @@
 #include "base/mix_bits.h"
 #include "fastpath/account.h"
 #include "fastpath/counter.h"
+#include "fastpath/traffic_counters.h"
 #include "nat/session_index.h"
 #include "packet/flow_types.h"
 #include "tunnel/key_table.h"
@@ -94,8 +95,17 @@ struct alignas(kCacheLineSize) VmEntry {
   // The latest send time that was seen, and in the high half the version of `location` then.
   uint64_t latest_send_time;
   CoarseTime first_arrival_time;  // Of a datagram with that send time. Written before it.
+
+  // Indexed by the CPU, so that fewer CPUs contend for the line of a busy VM. The counts belong to
+  // `location`, so the worker takes them before it changes that.
+  struct alignas(kCacheLineSize) Stripe : TrafficCounters {};
+  std::array<Stripe, 4> traffic;
+
+  TrafficCounters& GetTraffic(uint32_t cpu_index) {
+    return tunnel::GetElement(traffic, cpu_index % traffic.size());
+  }
 };
-static_assert(sizeof(VmEntry) == 2 * kCacheLineSize);
+static_assert(sizeof(VmEntry) == 6 * kCacheLineSize);
 
 // The tables with a chunk size get their memory in chunks of that many entries, as they fill.
 template <typename Entry>

@@ -12,8 +12,8 @@
 
 namespace shardnat::fastpath {
 
-// Processes one packet. `Memory` is as for TableReader, and also has `GetTokenBucket(Account)`,
-// which returns a uint64_t* to a value that starts as 0, or null.
+// Processes one packet. `Memory` is as for TableReader, and also has `GetCpuIndex()`, and
+// `GetTokenBucket(Account)`, which returns a uint64_t* to a value that starts as 0, or null.
 template <typename Memory>
 class Translator {
  public:
@@ -266,6 +266,8 @@ class Translator {
     }
     tunnel::StoreShared(match_.session->last_packet_time, tunnel::ToCoarseTime(now_ns_));
     tables_.RecordPacket(slice_id_, tunnel::ToCoarseTime(now_ns_));
+    match_.vm->GetTraffic(memory_.GetCpuIndex())
+        .CountPacket(kDirection, packet_.size, verdict_.hop.IsCopy());
     verdict_.packet_size = packet_.size;
     verdict_.sender = {TrafficClass::kTenantPacket, ToNumber(match_.binding.tenant)};
     return true;

@@ -1,5 +1,8 @@
 #include "fastpath/vm_writer.h"
 
+#include <atomic>
+#include <utility>
+
 #include "base/check.h"
 
 namespace shardnat::fastpath {
@@ -65,6 +68,32 @@ void VmWriter::ScanEntries(Time now,
   scan_start_time_ = now;
 }
 
+std::vector<VmUsage> VmWriter::TakeUsage(std::optional<size_t>& cursor) {
+  constexpr size_t kEntriesPerCall = 512;
+  const std::span<VmEntry> entries = indexes_.GetUsedEntries(entries_);
+  const size_t end = std::min(cursor.value() + kEntriesPerCall, entries.size());
+  for (size_t index = *cursor; index < end; ++index) TakeTraffic(entries[index]);
+  cursor = end < entries.size() ? std::optional(end) : std::nullopt;
+  return std::exchange(taken_usage_, {});
+}
+
+void VmWriter::TakeTraffic(VmEntry& entry) {
+  TrafficCounters sum;
+  bool has_traffic = false;
+  for (TrafficCounters& stripe : entry.traffic) {
+    for (const auto field : {&TrafficCounters::outbound_bytes, &TrafficCounters::outbound_packets,
+                             &TrafficCounters::inbound_bytes, &TrafficCounters::inbound_packets,
+                             &TrafficCounters::copied_bytes}) {
+      if (tunnel::LoadShared(stripe.*field) == 0) continue;
+      sum.*field += std::atomic_ref(stripe.*field).exchange(0);
+      has_traffic = true;
+    }
+  }
+  // Without a location, nothing is delivered and no packet is accepted.
+  const VmLocation& location = entry.location.GetWritten();
+  if (has_traffic && location.is_known) taken_usage_.push_back({location.attachment, sum});
+}
+
 void VmWriter::WriteRelay(VmEntry& entry) const {
   const auto found = relays_.empty()
                          ? relays_.end()
@@ -78,7 +107,10 @@ void VmWriter::WriteLocation(VmId vm, uint32_t index) {
   SHARDNAT_CHECK(!location.is_known || location.attachment.vm == vm);
   location.attachment.vm = vm;
   // A write would make the fast path forget the attachment's latest send time.
-  if (location != entries_[index].location.GetWritten()) entries_[index].location.Write(location);
+  if (location != entries_[index].location.GetWritten()) {
+    TakeTraffic(entries_[index]);
+    entries_[index].location.Write(location);
+  }
   WriteRelay(entries_[index]);
 }
 

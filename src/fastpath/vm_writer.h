@@ -11,6 +11,11 @@
 
 namespace shardnat::fastpath {
 
+struct VmUsage {
+  tunnel::AttachmentId attachment;
+  TrafficCounters traffic;
+};
+
 // Keeps a VmEntry for each VM that has a session on one worker.
 class VmWriter final : public nat::VmRegistry {
  public:
@@ -36,6 +41,14 @@ class VmWriter final : public nat::VmRegistry {
   void ScanEntries(Time now, absl::FunctionRef<void(const tunnel::AttachmentId&)> handle_delivery);
   bool HasRoom() const override { return indexes_.HasReserve(); }
 
+  // For a packet that the worker has translated.
+  void CountPacket(uint32_t vm_index, Direction direction, size_t size, bool is_copy) {
+    entries_[vm_index].GetTraffic(0).CountPacket(direction, size, is_copy);
+  }
+  // Returns and clears the counts of some entries. Start with `cursor` 0, and call it again until
+  // that is nullopt.
+  std::vector<VmUsage> TakeUsage(std::optional<size_t>& cursor);
+
  private:
   struct Usage {
     uint32_t index = 0;
@@ -44,6 +57,8 @@ class VmWriter final : public nat::VmRegistry {
 
   void WriteLocation(VmId vm, uint32_t index);
   void WriteRelay(VmEntry& entry) const;
+  // Moves the counts of `entry` to `taken_usage_`.
+  void TakeTraffic(VmEntry& entry);
 
   TableSet tables_;
   std::span<VmEntry> entries_;
@@ -51,6 +66,7 @@ class VmWriter final : public nat::VmRegistry {
   Locator locate_vm_;
   absl::flat_hash_map<VmId, Usage> usages_;
   absl::flat_hash_map<Endpoint, Endpoint> relays_;  // By host.
+  std::vector<VmUsage> taken_usage_;                // Until the next TakeUsage().
   size_t scan_index_ = 0;
   Time scan_start_time_{};
 };

@@ -2,8 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include <random>
-
+#include "base/random.h"
 #include "flowlog/log_directory.h"
 #include "flowlog/record_codec.h"
 #include "os/testing/temporary_directory.h"
@@ -37,6 +36,7 @@ class HistoryTest : public testing::Test {
     std::vector<BindingRecord> sessions;
     for (std::optional<HistoryCursor> cursor = HistoryCursor{from}; cursor;) {
       std::vector<HistoryScan> scans;
+      scans.reserve(directories_.size());
       for (const os::TemporaryDirectory& directory : directories_) {
         scans.push_back(ScanHistory(directory.GetPath(), filter, *cursor, limit).value());
       }
@@ -68,7 +68,7 @@ class HistoryTest : public testing::Test {
 };
 
 TEST_F(HistoryTest, EveryPageSizeListsEachMatchingSessionOnce) {
-  std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  Random random(1);
   std::vector<BindingRecord> all;
   std::array<std::vector<BindingRecord>, 3> logs;
   for (uint32_t number = 0; number < 600; ++number) {

@@ -4,7 +4,6 @@
 
 #include "flowlog/wall_time.h"
 #include "nat/flow_event.h"
-#include "packet/end_reason.h"
 
 namespace shardnat::flowlog {
 

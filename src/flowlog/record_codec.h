@@ -57,12 +57,10 @@ inline void VisitBindingFields(auto& time, auto& start_time, auto& binding, size
 [[gnu::flatten]] inline void EncodeBinding(WallTime time, WallTime start_time, const auto& binding,
                                            MutableBytes bytes) {
   bytes[0] = ToNumber(binding.kind) << kKindShift | ToNumber(binding.flow.protocol);
-  if constexpr (requires { binding.end_reason; }) {
-    if (binding.kind == EventKind::kDeleted) {
-      bytes[0] =
-          kEndReasonFlag | ToNumber(binding.end_reason) << kEndReasonShift |
-          (std::ranges::find(kStoredProtocols, binding.flow.protocol) - kStoredProtocols.begin());
-    }
+  if (binding.kind == EventKind::kDeleted) {
+    bytes[0] =
+        kEndReasonFlag | ToNumber(binding.end_reason) << kEndReasonShift |
+        (std::ranges::find(kStoredProtocols, binding.flow.protocol) - kStoredProtocols.begin());
   }
   uint8_t* cursor = &bytes[1];
   VisitBindingFields(time, start_time, binding, bytes.size(),

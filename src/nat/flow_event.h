@@ -5,6 +5,7 @@
 #include "base/address.h"
 #include "base/ids.h"
 #include "base/time.h"
+#include "nat/end_reason.h"
 #include "packet/flow_key.h"
 
 namespace shardnat::nat {
@@ -23,6 +24,7 @@ struct FlowEvent {
   packet::FlowKey flow;
   VmId vm{};
   Endpoint public_endpoint;
+  EndReason end_reason = EndReason::kUnknown;  // Only of kDeleted.
 };
 
 // States for which period one table's events are complete. Only a replica with a lease reports it.

@@ -20,11 +20,12 @@ FlowReporter::FlowReporter(const SessionStore& store, const SessionLifetimes& li
       next_coverage_report_time_(sink == nullptr ? kNever : now) {}
 
 void FlowReporter::ReportEvent(Time now, FlowEvent::Kind kind, const Session& session,
-                               bool is_owner) {
+                               bool is_owner, EndReason end_reason) {
   if (sink_ == nullptr) return;
   const Endpoint endpoint = session.GetPublicEndpoint();
-  const FlowEvent event{kind,       is_owner, lifetimes_.GetAge(now, session), session.GetFlow(),
-                        session.vm, endpoint};
+  const FlowEvent event{
+      kind,     is_owner,  lifetimes_.GetAge(now, session), session.GetFlow(), session.vm,
+      endpoint, end_reason};
   ReportCommittedDeletions(now);
   // The owner has either revoked that Delete, or committed it before it reused the endpoint.
   if (const auto previous = deletions_.extract(endpoint)) {

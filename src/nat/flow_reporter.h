@@ -20,7 +20,8 @@ class FlowReporter {
   FlowReporter(const SessionStore& store, const SessionLifetimes& lifetimes, FlowEventSink* sink,
                Ipv4Prefix prefix, Time now);
 
-  void ReportEvent(Time now, FlowEvent::Kind kind, const Session& session, bool is_owner);
+  void ReportEvent(Time now, FlowEvent::Kind kind, const Session& session, bool is_owner,
+                   EndReason end_reason = EndReason::kUnknown);
   // The record at `position` causes the following events. 0 stands for a committed record.
   void SetAppliedPosition(uint64_t position) { applied_position_ = position; }
   // Lets the next report include the deletions of the records up to `position`.

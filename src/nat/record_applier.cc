@@ -146,6 +146,7 @@ absl::Status RecordApplier::ApplyEntry(Time now, const DeleteRecord& record) {
       std::erase_if(applied_creates_,
                     [&](const auto& change) { return change.id == table_.GetId(*session); });
     }
+    table_.SetEndReason(*session, record.end_reason);
     table_.RemoveSession(now, *session);
   } else {
     return MakeFailedPrecondition("the Delete of {} does not match its session, {}",

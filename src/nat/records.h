@@ -12,6 +12,7 @@
 #include "base/check.h"
 #include "base/field_codec.h"
 #include "base/status.h"
+#include "nat/end_reason.h"
 #include "nat/session.h"
 #include "nat/tick.h"
 #include "packet/flow_key.h"
@@ -50,10 +51,11 @@ struct FlowProgress {
   uint8_t has_ended = 0;
   uint8_t is_number_uncommitted = 0;
   tunnel::ConnectionNumber connection_number;
+  EndReason end_reason = EndReason::kClosed;  // If `has_ended`.
 
   constexpr void VisitFields(auto visit) {
-    visit(idle_state, last_packet_age, takeover_age, query_count, is_expiring, has_ended,
-          is_number_uncommitted);
+    visit(end_reason, idle_state, last_packet_age, takeover_age, query_count, is_expiring,
+          has_ended, is_number_uncommitted);
     VisitNumber(connection_number, visit);
   }
 };
@@ -98,8 +100,9 @@ struct DeleteRecord {
   Endpoint public_endpoint;
   TenantId tenant{};
   Endpoint remote;
+  EndReason end_reason = EndReason::kClosed;
 
-  constexpr void VisitFields(auto visit) { visit(id, public_endpoint, tenant, remote); }
+  constexpr void VisitFields(auto visit) { visit(id, public_endpoint, tenant, remote, end_reason); }
 };
 
 // A Delete from before the snapshot. A snapshot lists them from the newest to the oldest.

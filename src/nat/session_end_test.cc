@@ -52,6 +52,17 @@ TEST_F(SessionEndTest, SessionThatNoOtherReplicaMayTranslateIsDeletedAtOnce) {
   EXPECT_EQ(GetUsage(*buddy_), (TenantUsage{.quarantined_count = 1}));
 }
 
+TEST_F(SessionEndTest, ReasonSurvivesTakeoversWhileThePortIsKept) {
+  CrashOwner();
+  owner_->logger().EndSession(now_, *FindSession(), EndReason::kDeleted);
+  RunFor(1s);
+  for (int count = 0; count < 2; ++count) {  // It arrives in the log, and then in a snapshot.
+    CrashOwner();
+    RunFor(1s);
+    EXPECT_EQ(owner_->table().GetEndReason(*FindSession()), EndReason::kDeleted);
+  }
+}
+
 TEST_F(SessionEndTest, InheritedSessionLeavesTheCapAndKeepsItsPortForTheLease) {
   CrashOwner();
   owner_->logger().EndSession(now_, *FindSession());

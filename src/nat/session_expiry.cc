@@ -85,7 +85,7 @@ void SessionExpiry::HandleTimer(Time now, Tick tick, Session& session, VmProber&
   tracker_.AdoptIfOutdated(now, session);
   if (session.status != SessionStatus::kLive) return timers_.SetTimer(session, tick + 1);
   if (session.has_ended || IsVmDetached(now, session)) {
-    const uint64_t log_index = logger_.EndSession(now, session);
+    const uint64_t log_index = logger_.EndSession(now, session, EndReason::kVmDetached);
     if (session.status == SessionStatus::kLive && log_index != 0) AddToBacklog(log_index);
     return;
   }
@@ -135,7 +135,8 @@ void SessionExpiry::DeleteAfterLeases(Tick tick, Session& session) {
   const Tick lease_end_tick = lifetimes_.GetDeposedLeaseEndTick(session);
   if (lease_end_tick > tick) return timers_.SetTimer(session, lease_end_tick);
   announcement_indexes_.erase(table_.GetId(session));
-  logger_.Delete(session);
+  logger_.Delete(session, ReachabilityChecks::IsUnreachable(session) ? EndReason::kVmUnreachable
+                                                                     : EndReason::kIdleTimeout);
 }
 
 }  // namespace shardnat::nat

@@ -80,24 +80,26 @@ PortRefusal SessionLogger::CheckCreate(const packet::FlowKey& flow, VmId vm) con
   return table_.ports().ChoosePort(flow, vm, probe_random).refusal;
 }
 
-void SessionLogger::Delete(Session& session) {
+void SessionLogger::Delete(Session& session, EndReason reason) {
   SHARDNAT_CHECK(table_.IsOwned() && session.status == SessionStatus::kLive);
+  if (!session.has_ended) table_.SetEndReason(session, reason);
   session.status = SessionStatus::kDeleting;
   table_.PublishSession(session);
   SessionTimers::CancelTimer(session);
   checkpoints_.RemoveSession(table_.GetId(session));
   const DeleteRecord record{table_.GetId(session), session.GetPublicEndpoint(), session.tenant,
-                            session.GetRemoteEndpoint()};
+                            session.GetRemoteEndpoint(), table_.GetEndReason(session)};
   uncommitted_deletes_.push_back({LogRecord(record), table_.GetId(session)});
 }
 
-uint64_t SessionLogger::EndSession(Time now, Session& session) {
+uint64_t SessionLogger::EndSession(Time now, Session& session, EndReason reason) {
   SHARDNAT_CHECK(table_.IsOwned() && session.status == SessionStatus::kLive);
   if (table_.lifetimes().GetPortReleaseTick(session) <= table_.clock().ToTick(now)) {
-    Delete(session);
+    Delete(session, reason);
     return uncommitted_deletes_.back().log_index;
   }
   const bool had_ended = session.has_ended;
+  if (!had_ended) table_.SetEndReason(session, reason);
   MarkEnded(now, session);
   return had_ended ? 0 : LogUpdate(now, session);
 }
@@ -151,6 +153,7 @@ void SessionLogger::RevokeUncommittedDeletes(Time now) {
 UpdateRecord SessionLogger::DescribeUpdate(Time now, const Session& session) const {
   UpdateRecord record{table_.GetId(session), table_.lifetimes().DescribeProgress(now, session)};
   record.progress.query_count = session.query_count;
+  record.progress.end_reason = table_.GetEndReason(session);
   return record;
 }
 

@@ -38,10 +38,11 @@ class SessionLogger {
   // Whether Create() would refuse `flow`.
   PortRefusal CheckCreate(const packet::FlowKey& flow, VmId vm) const;
   // Logs the Delete of the live `session`. The commit removes it and quarantines its port.
-  void Delete(Session& session);
+  // A session that has ended keeps its reason.
+  void Delete(Session& session, EndReason reason = EndReason::kClosed);
   // Deletes the live `session`, or sets Session::has_ended while its port must stay bound. Returns
   // the index of the record, or 0 if it has logged none.
-  uint64_t EndSession(Time now, Session& session);
+  uint64_t EndSession(Time now, Session& session, EndReason reason = EndReason::kClosed);
   // Gives the live, ended `session` to the next connection of its flow.
   void ReviveSession(Time now, Session& session, tunnel::ConnectionNumber connection_number);
   // Raises the number of the live `session` to at least `connection_number`, and sets

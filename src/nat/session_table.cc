@@ -51,15 +51,31 @@ void SessionTable::SetEnded(Session& session, bool has_ended) {
   ports_.AdjustEndedCount(session.tenant, has_ended ? 1 : -1);
 }
 
+void SessionTable::SetEndReason(const Session& session, EndReason reason) {
+  if (reason != EndReason::kClosed) {
+    end_reasons_[GetId(session)] = reason < EndReason::kCount ? reason : EndReason::kUnknown;
+  } else if (!end_reasons_.empty()) {
+    end_reasons_.erase(GetId(session));
+  }
+}
+
+EndReason SessionTable::GetEndReason(const Session& session) const {
+  const auto entry = end_reasons_.empty() ? end_reasons_.end() : end_reasons_.find(GetId(session));
+  return entry == end_reasons_.end() ? EndReason::kClosed : entry->second;
+}
+
 void SessionTable::ApplyProgress(Time now, Session& session, const FlowProgress& progress) {
   lifetimes_.ApplyProgress(now, session, progress);
   SetEnded(session, progress.has_ended != 0);
+  if (session.has_ended) SetEndReason(session, progress.end_reason);
   session.is_number_uncommitted = progress.is_number_uncommitted != 0;
   SessionPool::SetConnectionNumber(session, progress.connection_number);
 }
 
 void SessionTable::RemoveSession(Time now, Session& session) {
-  ReportFlowEvent(now, FlowEvent::Kind::kDeleted, session);
+  flow_reporter_.ReportEvent(now, FlowEvent::Kind::kDeleted, session, is_owned_,
+                             GetEndReason(session));
+  SetEndReason(session, EndReason::kClosed);
   const SessionId id = GetId(session);
   const Session removed = session;
   SetEnded(session, false);

@@ -60,6 +60,9 @@ class SessionTable : public SessionStore {
   void PublishSession(Session& session) { publisher_.PublishSession(session); }
   // Call PublishSession() after each of these two.
   void SetEnded(Session& session, bool has_ended);
+  // Of a session that has ended or is being deleted, for the flow log.
+  void SetEndReason(const Session& session, EndReason reason);
+  EndReason GetEndReason(const Session& session) const;
   void ApplyProgress(Time now, Session& session, const FlowProgress& progress);
   // Sets a timer that is no later than the session's expiry, the announcement of that or its next
   // reachability check. Packets do not move it.
@@ -99,7 +102,9 @@ class SessionTable : public SessionStore {
 
   SnapshotStartRecord DescribeSnapshotStart() const;
   SessionRecord DescribeSession(Time now, const Session& session) const {
-    return lifetimes_.DescribeSession(now, GetId(session), session);
+    SessionRecord record = lifetimes_.DescribeSession(now, GetId(session), session);
+    record.progress.end_reason = GetEndReason(session);
+    return record;
   }
 
   const PortSpace& GetPortSpace() const { return ports_.GetPortSpace(); }
@@ -125,6 +130,7 @@ class SessionTable : public SessionStore {
   ReachabilityChecks reachability_{*this, lifetimes_};
   SessionPublisher publisher_{*this};
   FlowReporter flow_reporter_;
+  absl::flat_hash_map<SessionId, EndReason> end_reasons_;  // Those other than kClosed.
   Time next_quarantine_step_time_ = Time::min();
   bool is_owned_ = false;
 };

@@ -23,6 +23,7 @@ class RuleSet {
   // Takes time only for the records that have changed.
   void SetTable(const RuleTable& table);
 
+  size_t GetRuleCount() const { return ids_.size(); }
   // Returns null if no rule matches, and the flow is then allowed. Valid until SetTable().
   const store::RuleRecord* FindRule(const packet::FlowKey& flow) const;
   bool IsDenied(const packet::FlowKey& flow) const {

@@ -2,8 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include <random>
-
+#include "base/random.h"
 #include "policy/rule_changes.h"
 #include "store/testing/test_store.h"
 
@@ -18,7 +17,7 @@ using store::RuleRecord;
 constexpr RuleMatch kSmtp = {.port = 25};
 
 TEST(RuleSetTest, MostSpecificRuleDecidesAfterAnyChanges) {
-  std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  Random random(1);
   const auto draw_number = [&](uint32_t count) { return static_cast<uint32_t>(random() % count); };
   const auto draw_flow = [&] {
     return packet::FlowKey{

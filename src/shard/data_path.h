@@ -67,6 +67,7 @@ class DataPath {
   nat::SessionPool& sessions() { return sessions_; }
   nat::DetachHistory& detaches() { return vms_.detaches(); }
   VmDirectory& vms() { return vms_; }
+  fastpath::VmWriter& vm_writer() { return vm_writer_; }
   CreditIssuer& credits() { return credits_; }
   HostOutput& hosts() { return hosts_; }
   PacketOutput& output() { return output_; }

@@ -57,6 +57,13 @@ class HostedSlice final : private slice::SliceOutput {
     return has_credit;
   }
   void ReportRefusal(const packet::FlowKey& flow) override;
+  bool IsDenied(const packet::FlowKey& flow) const override {
+    return context_.rules.IsDenied(flow);
+  }
+  void CountPacket(const nat::Session& session, nat::Direction direction, size_t size,
+                   bool is_copy) override {
+    context_.data_path.vm_writer().CountPacket(session.vm_index, direction, size, is_copy);
+  }
   void SendEgress(Bytes packet, tunnel::TransitHistory history) override;
   void SendDelivery(VmId vm, TenantId tenant, Bytes packet,
                     tunnel::TransitHistory history) override;

@@ -201,7 +201,7 @@ void ShardWorker::HandleClusterState(Time now, store::ClusterStatePointer state)
   if (have_slices_changed) RecordForks(*state);
   context_.cluster_state = std::move(state);
   context_.data_path.HandleClusterState(now, *context_.cluster_state);
-  tenant_exchange_.source().SetStoredTable(context_.cluster_state->tenants);
+  tenant_exchange_.source().SetStoredTables(*context_.cluster_state);
   AdoptNewestTenants();
   context_.map_source.SetStoredMap(context_.cluster_state->map);
   DistributeClusterChange();
@@ -215,15 +215,13 @@ void ShardWorker::HandleClusterState(Time now, store::ClusterStatePointer state)
 }
 
 bool ShardWorker::AdoptNewestTenants() {
-  const TenantSource::Table& tenants = tenant_exchange_.source().table();
-  if (tenants.SharesStorageWith(context_.cluster_state->tenants)) return false;
-  auto state = std::make_shared<store::ClusterState>(*context_.cluster_state);
-  state->tenants = tenants;
-  context_.cluster_state = std::move(state);
-  return true;
+  const store::ClusterStatePointer newest =
+      tenant_exchange_.source().ApplyNewestRecords(context_.cluster_state);
+  return std::exchange(context_.cluster_state, newest) != newest;
 }
 
 void ShardWorker::DistributeClusterChange() {
+  context_.rules.SetTable(context_.cluster_state->rules);
   context_.data_path.SetTenants(context_.cluster_state->tenants);
   if (const placement::MapPointer& map = GetMap()) {
     std::vector<SliceId> slices;

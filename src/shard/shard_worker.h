@@ -53,8 +53,10 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler, private Da
   const CreditIssuer::RefusalCounts& GetOverloadRefusals() {
     return context_.data_path.credits().refusal_counts();
   }
+  fastpath::VmWriter& GetVmWriter() { return context_.data_path.vm_writer(); }
+  const policy::RuleSet& GetRules() const { return context_.rules; }
   const ShardConfig& GetConfig() const { return context_.config; }
-  // Its tenants include the records that peers have supplied.
+  // Its tenants and rules include the records that peers have supplied.
   const store::ClusterStatePointer& GetClusterState() const { return context_.cluster_state; }
   // May be newer than the map of GetClusterState(). Null before the first map.
   const placement::MapPointer& GetMap() const { return context_.map_source.map(); }
@@ -75,7 +77,7 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler, private Da
   void AnswerWitnessQuery(wire::Link& link, SliceId id, const replication::WitnessQuery& query);
   // Must be called before `state` becomes the context's.
   void RecordForks(const store::ClusterState& state);
-  // Returns whether the tenants of the cluster state had to be replaced.
+  // Returns whether the tenants or rules of the cluster state had to be replaced.
   bool AdoptNewestTenants();
   void DistributeClusterChange();
   // For input whose slice is removed or not hosted. Restarts the lookup of an outbound packet on a

@@ -4,6 +4,7 @@
 
 #include "base/outage_history.h"
 #include "nat/flow_event.h"
+#include "policy/rule_set.h"
 #include "replication/environment.h"
 #include "shard/data_path.h"
 #include "shard/map_source.h"
@@ -55,6 +56,7 @@ struct WorkerContext final : replication::Environment {
   Time now{};  // Of the driver's current call.
   replication::UplinkReport uplink_report;
   store::ClusterStatePointer cluster_state = std::make_shared<store::ClusterState>();
+  policy::RuleSet rules;  // Those of `cluster_state`.
 
   wire::LinkSet links;
   wire::RouteAnnouncer announcer;

@@ -75,6 +75,9 @@ void Admission::AdmitPacket(Time now, const TransitPacket& packet) {
   if (!packet.header.has_credit && !is_retrying_ &&
       !context_.output.TryTakeCredit(packet.GetFlow()))
     return;
+  if (context_.output.IsDenied(packet.GetFlow())) {
+    return RefuseAfterBarrier(now, packet, Refusal::kPolicyDenied);
+  }
   const std::optional<Obstacle> obstacle = FindObstacle(now, tenant);
   if (!obstacle && (is_retrying_ || !waiting_tenants_.contains(tenant))) {
     CreateSession(now, packet);
@@ -139,8 +142,8 @@ void Admission::RefuseAfterBarrier(Time now, const TransitPacket& packet, Refusa
 }
 
 void Admission::HandleCommit(Time now, replication::LogIndex commit_index) {
-  for (const Refusal reason :
-       {Refusal::kSessionCap, Refusal::kPortsExhausted, Refusal::kRateLimit}) {
+  for (const Refusal reason : {Refusal::kSessionCap, Refusal::kPortsExhausted, Refusal::kRateLimit,
+                               Refusal::kPolicyDenied}) {
     queues_.ReleaseCommittedPackets(now, {WaitCause::kRefusalBarrier, ToNumber(reason)},
                                     commit_index,
                                     [this, reason](Time release_time, TransitPacket& packet) {

@@ -9,7 +9,7 @@ namespace shardnat::slice {
 std::string_view GetName(Refusal refusal) {
   static constexpr std::array kNames = {"buddy_unreachable", "session_cap",       "ports_exhausted",
                                         "rate_limit",        "quota_unavailable", "map_unavailable",
-                                        "overload",          "table_full"};
+                                        "overload",          "table_full",        "policy_denied"};
   static_assert(kNames.size() == ToNumber(Refusal::kCount));
   return kNames[ToNumber(refusal)];
 }

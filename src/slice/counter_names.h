@@ -15,6 +15,7 @@ enum class Refusal : uint8_t {
   kMapUnavailable,    // A newer map exists and did not arrive in time.
   kOverload,
   kTableFull,  // The fast path's tables, on the owner or on the buddy.
+  kPolicyDenied,
   kCount,
 };
 

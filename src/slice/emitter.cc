@@ -24,6 +24,7 @@ void Emitter::TranslateOutbound(const TransitPacket& packet, const nat::Session&
         bytes.data(), &bytes[view.ip_header_size], bytes.data() + bytes.size())));
   }
   packet::ForEachFragment(view, GetMtu(), [&](Bytes bytes) {
+    context_.output.CountPacket(session, nat::Direction::kOutbound, bytes.size(), packet.IsCopy());
     context_.output.SendEgress(bytes, packet.header.history);
   });
   context_.activity.Add(Activity::kOutboundTranslated);
@@ -41,6 +42,7 @@ void Emitter::TranslateInbound(const TransitPacket& packet, const nat::Session& 
   context_.translator.TranslateInbound(packet.view, packet.GetMutableBytes(),
                                        session.GetInsideEndpoint());
   packet::ForEachFragment(packet.view, GetMtu(), [&](Bytes bytes) {
+    context_.output.CountPacket(session, nat::Direction::kInbound, bytes.size(), packet.IsCopy());
     context_.output.SendDelivery(session.vm, session.tenant, bytes, packet.header.history);
   });
   context_.activity.Add(Activity::kInboundTranslated);

@@ -197,7 +197,9 @@ void Ownership::HandleSessionConfirmed(Time now, nat::Session& session) {
     while (queues_.GetCount(key) > 0 && try_refuse_packet(now, queues_.GetFront(key)->packet)) {
       queues_.PopPacket(key, [](const TransitPacket&) {});
     }
-    if (queues_.GetCount(key) == 0) return table_.nat().logger().Delete(session);
+    if (queues_.GetCount(key) == 0) {
+      return table_.nat().logger().Delete(session, nat::EndReason::kAbandoned);
+    }
   }
   queues_.ReleaseAllPackets(now, key,
                             [this, try_refuse_packet](Time release_time, TransitPacket& packet) {

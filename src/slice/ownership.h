@@ -29,6 +29,7 @@ class Ownership final : private SessionObserver, private PacketProcessor {
   // See fastpath::SliceEntry::sole_holder_version.
   MapVersion GetSoleHolderVersion() const;
 
+  replication::Log& log() const { return log_; }
   PacketPath& packet_path() { return packet_path_; }
   Admission& admission() { return admission_; }
   const WaitQueues& queues() const { return queues_; }

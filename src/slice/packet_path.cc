@@ -95,7 +95,9 @@ void PacketPath::ProcessOutbound(Time now, TransitPacket& packet) {
   if (session->vm != packet.header.vm) {
     // A VM that has taken over an inside address cannot use its predecessor's session.
     if (!packet.CanOpenSession()) return lookups_.ContinueLookup(now, packet);
-    if (session->status == nat::SessionStatus::kLive) logger_.Delete(*session);
+    if (session->status == nat::SessionStatus::kLive) {
+      logger_.Delete(*session, nat::EndReason::kVmDetached);
+    }
   } else if (session->status == nat::SessionStatus::kUnconfirmed) {
     nat::PacketTracker::ConfirmByPacket(*session, packet.view, packet.direction);
   } else if (session->status == nat::SessionStatus::kLive && packet.CanOpenSession() &&

@@ -6,11 +6,13 @@ namespace shardnat::slice {
 namespace {
 
 constexpr nat::SessionId kSessionIdsPerPage = 2048;
+constexpr uint32_t kMaxDeletionsPerStep = 256;
 
 bool IsMatch(const SessionFilter& filter, const nat::Session* session) {
   return session != nullptr && filter.tenant.value_or(session->tenant) == session->tenant &&
          filter.inside_address.value_or(session->inside_address) == session->inside_address &&
-         filter.remote_address.value_or(session->remote_address) == session->remote_address;
+         filter.remote_address.value_or(session->remote_address) == session->remote_address &&
+         filter.remote_port.value_or(session->remote_port) == session->remote_port;
 }
 
 // The table learns of the fast path's packets only when the session's timer fires.
@@ -47,6 +49,30 @@ SessionPage ReadSessionPage(Time now, const nat::SessionTable& table, const Sess
   for (nat::SessionId id = cursor; id < end; ++id) add_if_match(table.GetSession(id));
   if (end < table.GetIdLimit()) page.next_cursor = end;
   return page;
+}
+
+DeletionStep DeleteSessionPage(Time now, nat::SessionReplica& replica, replication::Log& log,
+                               const SessionFilter& filter, nat::SessionId cursor) {
+  nat::SessionTable& table = replica.table();
+  const nat::SessionId end =
+      std::min(std::min(cursor, nat::kSessionIdLimit) + kSessionIdsPerPage, table.GetIdLimit());
+  DeletionStep step;
+  if (end < table.GetIdLimit()) step.next_cursor = end;
+  for (nat::SessionId id = cursor; id < end; ++id) {
+    nat::Session* session = table.GetSession(id);
+    if (!IsMatch(filter, session) || session->has_ended) continue;
+    if (session->status == nat::SessionStatus::kLive && log.CanAdmit() &&
+        step.deleted_count < kMaxDeletionsPerStep) {
+      replica.logger().EndSession(now, *session, nat::EndReason::kDeleted);
+      ++step.deleted_count;
+    } else if (session->status != nat::SessionStatus::kDeleting) {
+      step.next_cursor = id;
+      break;
+    }
+  }
+  // The last barrier also proves that no later owner has the sessions.
+  if (step.deleted_count > 0 || step.next_cursor != end) step.log_index = log.AppendBarrier();
+  return step;
 }
 
 }  // namespace shardnat::slice

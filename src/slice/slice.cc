@@ -171,6 +171,12 @@ SliceStatus Slice::GetStatus() const {
           .activity = context_.activity};
 }
 
+DeletionStep Slice::DeleteSessions(Time now, const SessionFilter& filter, nat::SessionId cursor) {
+  return DeleteSessionPage(now, table_->nat(), ownership_->log(), filter, cursor);
+}
+
+replication::LogIndex Slice::GetCommitIndex() const { return ownership_->log().GetCommitIndex(); }
+
 SessionPage Slice::ListSessions(Time now, const SessionFilter& filter,
                                 nat::SessionId cursor) const {
   return ReadSessionPage(now, table_->sessions(), filter, cursor);

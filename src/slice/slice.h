@@ -57,6 +57,9 @@ class Slice final : public replication::ReplicatedState {
   void HandlePacket(Time now, nat::Direction direction, const PacketHeader& header,
                     MutableBytes packet);
   void HandleMessage(Time now, tunnel::TopicHeader header, Bytes message);
+  // See DeleteSessionPage().
+  DeletionStep DeleteSessions(Time now, const SessionFilter& filter, nat::SessionId cursor);
+  replication::LogIndex GetCommitIndex() const;
   // Only as a buddy with a lease. See TryTranslateAsBuddy().
   bool TryHandlePacketAsBuddy(Time now, nat::Direction direction, const PacketHeader& header,
                               MutableBytes packet);

@@ -36,6 +36,12 @@ class SliceOutput {
   // The slice has counted a refused packet of `flow`.
   virtual void ReportRefusal(const packet::FlowKey& /*flow*/) {}
 
+  // Whether a rule of the policy denies the new `flow`.
+  virtual bool IsDenied(const packet::FlowKey& /*flow*/) const { return false; }
+  // The slice has translated a packet of `session`, or a fragment.
+  virtual void CountPacket(const nat::Session& /*session*/, nat::Direction /*direction*/,
+                           size_t /*size*/, bool /*is_copy*/) {}
+
   virtual void SendEgress(Bytes packet, tunnel::TransitHistory history) = 0;
   virtual void SendDelivery(VmId vm, TenantId tenant, Bytes packet,
                             tunnel::TransitHistory history) = 0;

@@ -47,11 +47,18 @@ struct SessionFilter {
   std::optional<Ipv4Address> inside_address;
   std::optional<Ipv4Address> remote_address;
   std::optional<Endpoint> public_endpoint;
+  std::optional<uint16_t> remote_port;
 };
 
 struct SessionPage {
   std::vector<SessionInfo> sessions;  // May be empty before the last page.
   std::optional<nat::SessionId> next_cursor;
+};
+
+struct DeletionStep {
+  uint32_t deleted_count = 0;
+  std::optional<nat::SessionId> next_cursor;  // It stays at a session that cannot be deleted yet.
+  uint64_t log_index = 0;  // The step counts once this is committed; 0 if it need not be.
 };
 
 // A source, destination and reason that account for many of a tenant's refusals.

@@ -121,7 +121,7 @@ absl::Status FileStore::AccessFile(
     const Entry entry = file->second;
     const FileName name{id, entry.version};
     lock.unlock();
-    const absl::Status status = read(name, entry.unsaved_content);
+    absl::Status status = read(name, entry.unsaved_content);
     if (status.ok() || absl::IsResourceExhausted(status)) return status;
     lock.lock();
     file = files_.find(id);

@@ -2,8 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include <random>
-
+#include "base/random.h"
 #include "os/file.h"
 #include "os/testing/temporary_directory.h"
 #include "usage/recorder.h"
@@ -124,7 +123,7 @@ TEST_F(FileStoreTest, ExpiryDeletesOnlyFilesThatHaveEnded) {
 }
 
 TEST_F(FileStoreTest, RandomQueriesEqualASumOverAllCounts) {
-  std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  Random random(1);
   const auto draw_number = [&](uint32_t count) { return static_cast<uint32_t>(random() % count); };
   const auto draw_vm = [&] {
     return VmKey{TenantId{draw_number(5)}, VmId{uint64_t{draw_number(400)} << 50}};

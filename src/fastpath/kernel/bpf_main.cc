@@ -65,6 +65,7 @@ struct KernelMemory {
     return bpf::FindValue<Entry>(map, index);
   }
 
+  static uint32_t GetCpuIndex() { return bpf::GetCpuIndex(); }
   static CpuEntry* GetCpuEntry() { return GetEntry<CpuEntry>(bpf::GetCpuIndex()); }
 
   static uint64_t* GetTokenBucket(Account account) {

@@ -5,9 +5,8 @@
 
 #include <fmt/core.h>
 
-#include <random>
-
 #include "base/number.h"
+#include "base/random.h"
 #include "base/status.h"
 #include "os/clock.h"
 #include "usage/recorder.h"
@@ -23,7 +22,7 @@ absl::Status WriteHours(const std::filesystem::path& directory, uint32_t hour_co
   RETURN_IF_ERROR(files.Load());
   const Minute last_hour = ToMinute(std::chrono::system_clock::now()) / kMinutesPerHour - 1;
   Recorder recorder(ShardId{}, 1, {}, files);
-  std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  Random random(1);
   for (Minute hour = last_hour + 1 - hour_count; hour <= last_hour; ++hour) {
     const bool is_full = hour == last_hour;
     Duration recording_time{};
