@@ -60,10 +60,10 @@ absl::Status RouterServer::StartUplinkProbes() {
   // The thread inherits the namespace.
   return os::RunInNetworkNamespace(GetConfig().uplink.network_namespace, [&] {
     ASSIGN_OR_RETURN(uplink_prober_,
-                     StartUplinkProber(GetConfig().uplink_route,
-                                       fast_path_->tables().router->settings.tunnel_mtu,
-                                       fabric::Router::kUplinkProbeInterval,
-                                       fabric::Router::kUplinkProbeTimeout, handle_result));
+                     StartUplinkProber(
+                         GetConfig().uplink_route, fast_path_->tables().router->settings.tunnel_mtu,
+                         fabric::Router::kUplinkProbeInterval, fabric::Router::kUplinkProbeTimeout,
+                         [this] { return public_address_.load(); }, handle_result));
     return absl::OkStatus();
   });
 }
@@ -108,6 +108,7 @@ absl::Status RouterServer::UpdateKernelTables() {
       next_hop_addresses.insert(next_hop.identity.endpoint.address);
     }
   }));
+  if (!prefixes_.empty()) public_address_ = prefixes_.front().prefix.base;
   // A stalled router would flip no route, so systemd ends it.
   sd_notify(/*unset_environment=*/0, "READY=1\nWATCHDOG=1");
   if (watchdog_) watchdog_->SendHeartbeat();

@@ -53,7 +53,8 @@ class RouterServer final : public CoreServer<fabric::Router, config::RouterConfi
   std::optional<GatewayDevice> uplink_;
   std::vector<fabric::RoutedPrefix> prefixes_;  // As of the last maintenance.
   std::jthread uplink_prober_;
-  std::atomic<int64_t> failed_probe_count_ = 0;  // Consecutive ones of `uplink_prober_`.
+  std::atomic<std::optional<Ipv4Address>> public_address_;  // Likewise: one in `prefixes_`.
+  std::atomic<int64_t> failed_probe_count_ = 0;             // Consecutive ones of `uplink_prober_`.
   BgpSessionCheck bgp_session_;
   bool is_shutting_down_ = false;
   std::atomic<Time> export_start_time_ = kNever;

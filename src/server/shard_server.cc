@@ -126,10 +126,11 @@ absl::Status ShardServer::StartWorkers() {
     if (PollMeasurementRequests()) monitor.StartMeasurement();
     return monitor.GetExtraPingCount();
   };
-  ASSIGN_OR_RETURN(uplink_prober_,
-                   StartUplinkProber(config.uplink, config.core.slice.nat.tunnel_mtu,
-                                     shard::UplinkMonitor::kProbeInterval,
-                                     /*timeout=*/1s, handle_result));
+  ASSIGN_OR_RETURN(
+      uplink_prober_,
+      StartUplinkProber(
+          config.uplink, config.core.slice.nat.tunnel_mtu, shard::UplinkMonitor::kProbeInterval,
+          /*timeout=*/1s, [address = config.prefix.base] { return address; }, handle_result));
   return absl::OkStatus();
 }
 

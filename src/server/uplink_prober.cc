@@ -6,13 +6,11 @@
 
 #include "base/random.h"
 #include "base/status.h"
-#include "io/ping_socket.h"
+#include "server/gateway_probe.h"
 #include "server/uplink_check.h"
 
 namespace shardnat::server {
 namespace {
-
-using PingSockets = std::map<io::Gateway, io::PingSocket>;
 
 // One ping in this many is large, so that an uplink that drops only large packets is lossy.
 constexpr uint64_t kLargePingPeriod = 3;
@@ -29,61 +27,77 @@ absl::StatusOr<std::vector<io::Gateway>> ListProbeTargets(const config::UplinkSe
   return std::move(entry.gateways);
 }
 
-absl::Status SendProbes(const config::UplinkSettings& settings, uint64_t token,
-                        size_t min_packet_size, int count, PingSockets& sockets) {
+// Gives each of the current targets an entry from `open`, and calls `send` with it.
+template <typename Socket, typename Open, typename Send>
+absl::Status SendToTargets(const config::UplinkSettings& settings,
+                           std::map<io::Gateway, Socket>& sockets, const Open& open,
+                           const Send& send) {
   ASSIGN_OR_RETURN(const std::vector<io::Gateway> targets, ListProbeTargets(settings));
   std::erase_if(sockets,
                 [&](const auto& entry) { return std::ranges::count(targets, entry.first) == 0; });
   for (const io::Gateway& target : targets) {
     if (!sockets.contains(target)) {
-      ASSIGN_OR_RETURN(io::PingSocket socket, io::PingSocket::Open(target, token));
+      ASSIGN_OR_RETURN(Socket socket, open(target));
       sockets.emplace(target, std::move(socket));
     }
-    RETURN_IF_ERROR(sockets.at(target).SendRequests(min_packet_size, count));
+    RETURN_IF_ERROR(send(sockets.at(target)));
   }
   return absl::OkStatus();
 }
 
-absl::Status ReadReplies(int request_count, PingSockets& sockets) {
+absl::Status ReadAnswers(int request_count, std::map<io::Gateway, GatewayProbe>& probes) {
   std::vector<io::Gateway> silent_targets;
-  for (auto& [target, socket] : sockets) {
-    if (socket.ReadReplies(request_count) == 0) silent_targets.push_back(target);
+  for (auto& [target, probe] : probes) {
+    if (!probe.ReadAnswers(request_count)) silent_targets.push_back(target);
   }
   if (silent_targets.empty()) return absl::OkStatus();
-  return MakeError(silent_targets.size() < sockets.size() ? absl::StatusCode::kDataLoss
-                                                          : absl::StatusCode::kFailedPrecondition,
+  return MakeError(silent_targets.size() < probes.size() ? absl::StatusCode::kDataLoss
+                                                         : absl::StatusCode::kFailedPrecondition,
                    "{} does not answer ICMP echo requests; see uplink.probe_address",
                    io::FormatGateway(silent_targets.front()));
 }
 
 }  // namespace
 
-absl::StatusOr<std::jthread> StartUplinkProber(const config::UplinkSettings& settings,
-                                               size_t tunnel_mtu, Duration interval,
-                                               Duration timeout, ProbeHandler handle_result) {
+absl::StatusOr<std::jthread> StartUplinkProber(
+    const config::UplinkSettings& settings, size_t tunnel_mtu, Duration interval, Duration timeout,
+    std::function<std::optional<Ipv4Address>()> find_public_address, ProbeHandler handle_result) {
   const uint64_t token = Random::CreateFromEntropy()();
   // A missing capability must fail the start.
   RETURN_IF_ERROR(io::PingSocket::Open(Ipv4Address(), token).status());
   return std::jthread([settings, interval, timeout, token,
                        large_size = std::min(tunnel_mtu, kMaxPingSize),
+                       find_public_address = std::move(find_public_address),
                        handle_result =
                            std::move(handle_result)](const std::stop_token& stop_token) {
     pthread_setname_np(pthread_self(), "uplink-prober");
     const int request_count = static_cast<int>(timeout / interval);
-    PingSockets sockets;
-    PingSockets extra_sockets;
+    std::map<io::Gateway, GatewayProbe> probes;
+    std::map<io::Gateway, io::PingSocket> extra_sockets;
     int extra_count = 0;
     for (uint64_t count = 1; !stop_token.stop_requested(); ++count) {
       const size_t min_packet_size = count % kLargePingPeriod == 0 ? large_size : 0;
-      absl::Status status = SendProbes(settings, token, min_packet_size, 1, sockets);
+      absl::Status status = SendToTargets(
+          settings, probes,
+          [&](const io::Gateway& target) { return GatewayProbe::Open(target, token, interval); },
+          [&](GatewayProbe& probe) {
+            // A packet cannot be made to pass an address that is not a next hop.
+            return probe.SendProbe(min_packet_size,
+                                   settings.probe_address ? std::nullopt : find_public_address());
+          });
       if (!status.ok()) extra_count = 0;
       if (extra_count == 0) {
         extra_sockets.clear();
       } else {
-        status = SendProbes(settings, ~token, /*min_packet_size=*/0, extra_count, extra_sockets);
+        status = SendToTargets(
+            settings, extra_sockets,
+            [&](const io::Gateway& target) { return io::PingSocket::Open(target, ~token); },
+            [&](io::PingSocket& socket) {
+              return socket.SendRequests(/*min_packet_size=*/0, extra_count);
+            });
       }
       std::this_thread::sleep_for(interval);
-      status.Update(ReadReplies(request_count, sockets));
+      status.Update(ReadAnswers(request_count, probes));
       int answered_count = 0;
       for (auto& [target, socket] : extra_sockets) {
         answered_count = std::max(answered_count, socket.ReadReplies(request_count * extra_count));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <thread>
 
 #include "absl/status/statusor.h"
@@ -17,8 +18,9 @@ using ProbeHandler = std::function<int(const absl::Status& result, shard::ExtraP
 // Starts a thread that checks the route to the internet and pings its gateways once in each
 // `interval`. It calls `handle_result` each time, with OK if each has sent a reply that took at
 // most `timeout`, and with kDataLoss if only some have. Some pings have up to `tunnel_mtu` bytes.
-absl::StatusOr<std::jthread> StartUplinkProber(const config::UplinkSettings& settings,
-                                               size_t tunnel_mtu, Duration interval,
-                                               Duration timeout, ProbeHandler handle_result);
+// `find_public_address` returns one of the node's, as the source of a GatewayProbe's reflections.
+absl::StatusOr<std::jthread> StartUplinkProber(
+    const config::UplinkSettings& settings, size_t tunnel_mtu, Duration interval, Duration timeout,
+    std::function<std::optional<Ipv4Address>()> find_public_address, ProbeHandler handle_result);
 
 }  // namespace shardnat::server

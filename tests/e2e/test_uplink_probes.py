@@ -45,6 +45,26 @@ def connect_to_border(cluster):
     run_ip_commands(cluster, BORDER, "link set shard up")
 
 
+def test_gateway_that_reflects_probes_gets_few_pings(cluster):
+    def measure_ping_rate():
+        def count_pings():
+            output = cluster.run_in(BORDER, "nstat", "-asz", "IcmpInEchos").stdout
+            return int(output.split()[2]), time.monotonic()
+
+        first_count, start_time = count_pings()
+        time.sleep(1)
+        last_count, end_time = count_pings()
+        return (last_count - first_count) / (end_time - start_time)
+
+    # Three shards and a router probe 80 times a second.
+    wait_until(lambda: measure_ping_rate() < 10, "few pings arrive", 30)
+    cluster.run_in(BORDER, "nft", """add table ip fault
+        add chain ip fault forward { type filter hook forward priority 0; }
+        add rule ip fault forward icmp type echo-reply drop""")
+    wait_until(lambda: measure_ping_rate() > 40, "the pings resume")
+    assert all(row["epoch"] == 1 for row in cluster.wait_until_healthy()["slices"])
+
+
 def test_every_gateway_of_a_multipath_route_is_probed(cluster):
     gateways = [cluster.describe_node(BORDER)["address"], "100.64.9.9"]
     run_ip_commands(cluster, SHARD, f"neighbor add {gateways[1]} lladdr 02:00:00:00:09:09 dev eth0")
