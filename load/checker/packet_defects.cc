@@ -43,6 +43,11 @@ void CheckPacketDefects(const ObservedRun& run, Verdict& verdict) {
   for (size_t defect = 0; defect < kPacketDefectCount; ++defect) {
     verdict.metrics[kMetrics[defect]] = record.defect_counts[defect];
   }
+  double delivered_count = 0;
+  for (const TrafficBucket& bucket : record.buckets)
+    delivered_count += bucket.delivered_packet_count;
+  verdict.metrics[Metric::kDuplicatePacketFraction] =
+      verdict.metrics[Metric::kDuplicatePacketCount] / std::max(delivered_count, 1.0);
   std::vector<DefectivePacket> packets(record.defective_packets.begin(),
                                        record.defective_packets.end());
   std::ranges::stable_sort(packets, {}, &DefectivePacket::time);

@@ -30,6 +30,7 @@ constexpr std::array kSummedMetrics = {
     Metric::kLostPacketCount,
     Metric::kStrandedPacketCount,
     Metric::kDuplicatePacketCount,
+    Metric::kDuplicatePacketFraction,
 };
 
 // The remaining fields are equal in all parts.

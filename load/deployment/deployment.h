@@ -64,6 +64,9 @@ class Deployment {
   // Sends SIGTERM and waits for the exit.
   virtual absl::Status StopNode(Node node) = 0;
 
+  // Holds all frames to and from the part of `node`, so that its XDP programs seem to stall too.
+  virtual absl::Status SetMachineStalled(Node node, bool is_stalled) = 0;
+
   // These two take all links of a fault, and act on this process's share of them.
   virtual absl::StatusOr<RevertAction> CutLinks(std::span<const NodeLink> links) = 0;
   virtual absl::StatusOr<RevertAction> ImpairLinks(std::span<const NodeLink> links,

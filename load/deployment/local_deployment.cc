@@ -176,6 +176,12 @@ class LocalDeployment final : public Deployment {
 
   absl::Status StopNode(Node node) override { return cluster_.StopNode(node.GetName()); }
 
+  absl::Status SetMachineStalled(Node node, bool is_stalled) override {
+    if (!overlay_) return MakeFailedPrecondition("`machine = true` needs --layout");
+    if (ControlsNode(node)) overlay_->SetStalled(is_stalled);
+    return absl::OkStatus();
+  }
+
   absl::StatusOr<RevertAction> CutLinks(std::span<const NodeLink> links) override {
     ASSIGN_OR_RETURN(const cluster::CutId cut, cluster_.CutLinks(ListMachineLinks(links)));
     return RevertAction([this, cut] { return cluster_.RestoreLinks(cut); });

@@ -86,6 +86,11 @@ CounterMap Overlay::GetDropCounters() {
   return drops;
 }
 
+void Overlay::SetStalled(bool is_stalled) {
+  is_stalled_ = is_stalled;
+  is_stalled_.notify_all();
+}
+
 absl::Status Overlay::BuildRoutes(const cluster::Manifest& manifest) {
   machine_routes_.resize(cluster::kSwitchPortCount);
   for (const cluster::Machine& machine : manifest.machines) {
@@ -140,6 +145,7 @@ absl::Status Overlay::StartReceiver(uint16_t index, const LocalUnderlay& underla
     while (!stop.stop_requested()) {
       pollfd event{.fd = socket.GetDescriptor(), .events = POLLIN};
       poll(&event, 1, kStopPollMs);
+      is_stalled_.wait(true);
       batch.ReadSocket(socket, SocketIndex::kPrimary);
       for (const Datagram& datagram : batch.GetDatagrams()) ReceiveDatagram(datagram, *injector);
       injector->FlushFrames();
@@ -155,6 +161,7 @@ void Overlay::SendUntilStopped(const std::stop_token& stop) {
   uint64_t sent_mask = 0;
   Time next_mask_time;
   while (!stop.stop_requested()) {
+    is_stalled_.wait(true);
     const Time start = os::ReadClock();
     const size_t count = queue_->ReadRecords(
         kMaxFlushFrameCount, [this](const bpf::RecordHeader&, Bytes frame) { AddFrame(frame); });

@@ -37,6 +37,9 @@ class Overlay {
   // Everything that this part has lost, or has not received from the others. Thread-safe.
   CounterMap GetDropCounters();
 
+  // While it is stalled, frames wait in both directions. Thread-safe.
+  void SetStalled(bool is_stalled);
+
  private:
   struct Header {
     uint32_t part_index = 0;  // Of the sender.
@@ -85,6 +88,7 @@ class Overlay {
   const uint64_t* queue_drop_count_ = nullptr;
   std::optional<io::UdpSocket> output_;
   std::atomic<uint64_t> injection_drop_count_ = 0;
+  std::atomic<bool> is_stalled_ = false;
   std::vector<std::jthread> threads_;
 };
 

@@ -86,6 +86,9 @@ absl::StatusOr<std::unique_ptr<TrafficDriver>> TrafficDriver::Create(
       return absl::OkStatus();
     });
   }));
+  if (!driver->host_processes_)
+    RETURN_IF_ERROR(driver->StartAgents(std::span(host_groups).subspan(first_id, thread_count),
+                                        public_prefixes.size()));
   return driver;
 }
 
@@ -173,6 +176,22 @@ absl::Status TrafficDriver::StartHostProcesses(HostProcesses::Config config,
       RETURN_IF_ERROR(processes.StartHost(host, *vm_networks_[group]));
   }
   return absl::OkStatus();
+}
+
+// Each agent announces its VMs to every slice. They start in turn, as those of a real fleet do.
+absl::Status TrafficDriver::StartAgents(std::span<const std::vector<uint32_t>> host_groups,
+                                        size_t slice_count) {
+  constexpr Duration kTimePerAnnouncement = 150us;
+  const size_t vms_per_host = population_.vms.size() / population_.hosts.size();
+  for (size_t turn = 0;; ++turn) {
+    std::vector<int> hosts;
+    for (const std::vector<uint32_t>& group : host_groups) {
+      if (turn < group.size()) hosts.push_back(static_cast<int>(group[turn]));
+    }
+    if (hosts.empty()) return absl::OkStatus();
+    RETURN_IF_ERROR(ApplyToHosts(hosts, &SimulatedHost::StartAgent));
+    std::this_thread::sleep_for(vms_per_host * slice_count * kTimePerAnnouncement);
+  }
 }
 
 absl::Status TrafficDriver::OpenDevices(int first_generator, int thread_count) {

@@ -56,6 +56,8 @@ class TrafficDriver {
   // Creates one VmNetwork for each of `host_groups`.
   absl::Status StartHostProcesses(HostProcesses::Config config,
                                   std::span<const std::vector<uint32_t>> host_groups);
+  // `host_groups` has the hosts of each thread.
+  absl::Status StartAgents(std::span<const std::vector<uint32_t>> host_groups, size_t slice_count);
   absl::Status OpenDevices(int first_generator, int thread_count);
   absl::Status CallOnEachThread(const std::function<absl::Status(TrafficThread&)>& task);
   void StopThreads();

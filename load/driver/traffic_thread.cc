@@ -113,7 +113,6 @@ absl::Status TrafficThread::AddSimulatedHosts() {
     const uint16_t port = socket.GetLocalEndpoint().port;
     hosts_[index] = std::make_unique<SimulatedHost>(context_, index, std::move(socket));
     hosts_by_port_[port] = hosts_[index].get();
-    RETURN_IF_ERROR(hosts_[index]->StartAgent());
   }
   return absl::OkStatus();
 }

@@ -323,7 +323,12 @@ absl::Status Injector::SetPaused(bool is_paused) {
     return context_.traffic.ApplyToHosts(
         nodes.indexes, [is_paused](SimulatedHost& host) { return host.SetPaused(is_paused); });
   }
-  for (const int index : nodes.indexes) processes_.SetPaused({nodes.role, index}, is_paused);
+  for (const int index : nodes.indexes) {
+    const Node node{nodes.role, index};
+    if (event_.stalls_machine)
+      RETURN_IF_ERROR(context_.deployment.SetMachineStalled(node, is_paused));
+    processes_.SetPaused(node, is_paused);
+  }
   return absl::OkStatus();
 }
 

@@ -58,6 +58,7 @@ void ReadActionFields(const TableReader& table, const Workload& workload, Worklo
       ReadTarget(table, event);
       table.ReadDuration(table.Require("run_ms"), event.throttle_run);
       table.ReadDuration(table.Require("period_ms"), event.throttle_period);
+      table.ReadValue("machine", event.stalls_machine);
       break;
     case Action::kLimitCpu: {
       ReadTarget(table, event);

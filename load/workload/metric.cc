@@ -45,6 +45,7 @@ std::string_view GetName(Metric metric) {
       "lost_packet_count",
       "stranded_packet_count",
       "duplicate_packet_count",
+      "duplicate_packet_fraction",
       "route_change_count",
       "owner_change_count",
       "unscripted_exit_count",

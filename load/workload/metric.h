@@ -45,6 +45,7 @@ enum class Metric : uint8_t {
   kLostPacketCount,
   kStrandedPacketCount,
   kDuplicatePacketCount,
+  kDuplicatePacketFraction,
   kRouteChangeCount,
   kOwnerChangeCount,
   kUnscriptedExitCount,

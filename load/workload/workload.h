@@ -176,6 +176,7 @@ struct WorkloadEvent {
   Tier tier = Tier::kBrief;
 
   bool is_silent = false;
+  bool stalls_machine = false;  // For Action::kThrottle.
   Micros throttle_run{};
   Micros throttle_period{};
   bool is_bidirectional = false;

@@ -123,6 +123,14 @@ def test_parts_with_host_processes_leave_a_lost_router(tmp_path):
     assert metrics["inbound_stall_ms"] > 100, "replies went to the router until BFD noticed"
 
 
+def test_stalled_machines_break_no_flow(tmp_path):
+    result = run_command(REPOSITORY / "scripts/load-rehearsal",
+                         REPOSITORY / "workloads/stalled-machines.toml", tmp_path / "rehearsal",
+                         "--binary", BINARY, "--json", *TABLE_OPTIONS, "--shards-per-part=1",
+                         "--tier=brief", "--override=phases.measure_s=3", check=False)
+    assert check_report(result)["route_change_count"] > 0
+
+
 def test_error_of_one_part_ends_all_parts(tmp_path):
     result = rehearse(tmp_path, "", "--set=colour=1")
     assert result.returncode == 1
