@@ -52,6 +52,14 @@ absl::Status AddInitialShards(const Topology& topology, Deployment& deployment) 
   return operations::AddShards(deployment.GetOperator(), shards);
 }
 
+// Among many machines, some link is nearly always slow, so the whole cluster is seldom healthy.
+absl::Status CheckSlices(const operations::ClusterStatus& status) {
+  for (const operations::SliceStatus& slice : status.slices) {
+    if (!slice.is_routed || !slice.is_protected) return absl::UnavailableError(slice.problem);
+  }
+  return status.store_error.empty() ? absl::OkStatus() : absl::UnavailableError(status.store_error);
+}
+
 // Only for the coordinator. Adds the public prefixes to `prefixes`.
 absl::Status PrepareGateway(const Workload& workload, Deployment& deployment,
                             const ExecutionOptions& options, std::vector<Ipv4Prefix>& prefixes) {
@@ -65,7 +73,7 @@ absl::Status PrepareGateway(const Workload& workload, Deployment& deployment,
   RETURN_IF_ERROR(SetSessionCap(client, workload, std::nullopt, std::nullopt));
   return WaitUntilReady(options, [&] {
     const operations::ClusterStatus status = client.GetStatus();
-    RETURN_IF_ERROR(status.CheckHealth());
+    RETURN_IF_ERROR(options.parts.GetCount() == 1 ? status.CheckHealth() : CheckSlices(status));
     RETURN_IF_ERROR(deployment.CheckBorderRoutes());
     if (status.map_version == 0) return absl::UnavailableError("the cluster has no placement map");
     for (const operations::SliceStatus& slice : status.slices) prefixes.push_back(slice.prefix);

@@ -42,7 +42,7 @@ class Deployment {
 
   virtual const FabricAccess& GetFabric() const = 0;
   virtual operations::OperatorClient& GetOperator() = 0;
-  // Returns kUnavailable until a new cluster's border router uses every router.
+  // Returns kUnavailable until a new cluster's border router uses most routers.
   virtual absl::Status CheckBorderRoutes() const = 0;
 
   // The nodes that any part of the run controls, including spare shards.

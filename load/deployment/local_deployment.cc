@@ -103,7 +103,7 @@ class LocalDeployment final : public Deployment {
   operations::OperatorClient& GetOperator() override { return *operator_; }
   absl::Status CheckBorderRoutes() const override {
     const size_t router_count = std::popcount(border_routes_->GetRouterMask());
-    if (!layout_ || router_count == fabric_.routers.size()) return absl::OkStatus();
+    if (!layout_ || 2 * router_count > fabric_.routers.size()) return absl::OkStatus();
     return MakeError(absl::StatusCode::kUnavailable, "the border router uses {} of {} routers",
                      router_count, fabric_.routers.size());
   }

@@ -107,7 +107,7 @@ absl::StatusOr<std::vector<tunnel::AttachmentToken>> TrafficDriver::ListAttachme
 absl::Status TrafficDriver::CheckReadiness() {
   if (host_processes_) RETURN_IF_ERROR(host_processes_->CheckReadiness());
   return CallOnEachThread([](TrafficThread& thread) {
-    if (thread.IsReady()) return absl::OkStatus();
+    if (thread.CheckReadiness()) return absl::OkStatus();
     return absl::UnavailableError("the simulated hosts have not reached every router");
   });
 }

@@ -80,8 +80,9 @@ absl::Status TrafficThread::CallOnThread(const std::function<absl::Status()>& ta
   return status;
 }
 
-bool TrafficThread::IsReady() const {
-  return std::ranges::all_of(hosts_, [](const auto& host) { return !host || host->IsReady(); });
+bool TrafficThread::CheckReadiness() {
+  std::erase_if(unready_hosts_, [](const SimulatedHost* host) { return host->IsReady(); });
+  return unready_hosts_.empty();
 }
 
 RunRecord TrafficThread::FinishRecord() {
@@ -112,7 +113,7 @@ absl::Status TrafficThread::AddSimulatedHosts() {
     ASSIGN_OR_RETURN(io::UdpSocket socket, io::UdpSocket::Open({context_.fabric.host_address}));
     const uint16_t port = socket.GetLocalEndpoint().port;
     hosts_[index] = std::make_unique<SimulatedHost>(context_, index, std::move(socket));
-    hosts_by_port_[port] = hosts_[index].get();
+    hosts_by_port_[port] = unready_hosts_.emplace_back(hosts_[index].get());
   }
   return absl::OkStatus();
 }

@@ -43,8 +43,8 @@ class TrafficThread final : private NodeCore, private PacketOutput {
   // or after Stop().
   absl::Status CallOnThread(const std::function<absl::Status()>& task);
 
-  // Whether every link is up and every host has a map.
-  bool IsReady() const;
+  // Whether each host, in this call or an earlier one, has had a map and all of its links up.
+  bool CheckReadiness();
   void SetRunStart(Time time) { context_.run_start = time; }
   Generator& GetGenerator() { return generator_; }
   // Returns nullptr for a host of another thread or process.
@@ -85,7 +85,8 @@ class TrafficThread final : private NodeCore, private PacketOutput {
   Generator generator_;
   HostContext context_;
   std::vector<std::unique_ptr<SimulatedHost>> hosts_;  // Indexed like Population::hosts.
-  const VmNetwork* vm_network_ = nullptr;              // If set, all of `hosts_` are null.
+  std::vector<SimulatedHost*> unready_hosts_;
+  const VmNetwork* vm_network_ = nullptr;  // If set, all of `hosts_` are null.
   absl::flat_hash_map<uint16_t, SimulatedHost*> hosts_by_port_;
   io::TunDevice* server_queue_ = nullptr;
   std::vector<ResourceSample> resources_;
