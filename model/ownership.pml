@@ -10,7 +10,7 @@
  *      The other two must hold without those rules, because another VM's packet deletes at once.
  *
  * Each action below is atomic and may happen whenever its guard holds, or never. That covers
- * pauses, partitions, lost messages and false alarms. A restarted process holds nothing, so it is
+ * pauses, partitions, lost messages and false alarms. A process that restarts without its table is
  * modeled as another shard. Routers are left out: the lease alone must do. etcd never loses a
  * write, so no rule for a restored etcd is modeled.
  *
@@ -52,6 +52,12 @@
 #define SNAPSHOT_ENDS_LEASE     22 /* A learner does not use the lease of an earlier role. */
 #define WAIT_FOR_DISMISSAL      23 /* A new buddy takes over only once its predecessor or the owner
                                     * knows of the replacement, if the record names that buddy. */
+#define RESTART_KEEPS_TABLE     24 /* A restarted process has every session of its predecessor, */
+#define RESTART_KEEPS_RELEASE   25 /* and each port's quarantine. */
+#define RESTART_UNCONFIRMS      26 /* It translates no session whose commit was unknown. */
+#define RESTART_KEEPS_RECORD    27 /* It knows the last record, and so which epochs are over. */
+#define RESTART_KEEPS_PROPOSAL  28 /* It commits nothing while a replace_buddy may still apply. */
+#define KEEP_AFTER_RESTART      29 /* It has forgotten the replaced buddies, so every lease counts. */
 
 #ifndef OMITTED_RULE
 #define OMITTED_RULE 0
@@ -395,6 +401,33 @@ inline read_record(s) {
   drop_learner(s)
 }
 
+/* The next process has the table and the lease, but no stream and no ack. */
+inline restart(s) {
+  if
+  :: (shard[s].port == QUARANTINED -> !RULE(RESTART_KEEPS_RELEASE) : !RULE(RESTART_KEEPS_TABLE)) ->
+     free_port(s)
+  :: else
+  fi;
+  if
+  :: shard[s].port == CREATING || shard[s].port == DELETING || shard[s].port == APPLIED ->
+     shard[s].port = (RULE(RESTART_UNCONFIRMS) -> UNCONFIRMED : ACTIVE)
+  :: else
+  fi;
+  if
+  :: shard[s].flow != 0 -> shard[s].older_leases = 0
+  :: else
+  fi;
+  keep_session(s, IS_OWNER(s) && DELETE_RULE(KEEP_AFTER_RESTART));
+  if
+  :: !RULE(RESTART_KEEPS_RECORD) && !IS_OWNER(s) -> shard[s].view.epoch = 0; shard[s].table_epoch = 0
+  :: else
+  fi;
+  shard[s].acks = 0; shard[s].learner = NOBODY;
+  shard[s].replacing = shard[s].replacing && RULE(RESTART_KEEPS_PROPOSAL);
+  shard[s].preparing = shard[s].preparing && shard[s].replacing;
+  shard[s].names_outgoing = false
+}
+
 active proctype Etcd() {
 end:
   do
@@ -411,7 +444,8 @@ end:
 #define ID   (_pid - 1)
 #define SELF shard[ID]
 #define MAY_RECRUIT(f) \
-  (IS_OWNER(ID) && SELF.learner == NOBODY && f != ID && f != SELF.view.buddy && !IS_GONE(f))
+  (IS_OWNER(ID) && SELF.learner == NOBODY && !SELF.replacing && f != ID && f != SELF.view.buddy && \
+   !IS_GONE(f))
 
 #define MAY_PROPOSE                                                                   \
   (SELF.learner != NOBODY && !SELF.replacing && (SELF.preparing || !CHECK_DELETES) && \
@@ -440,7 +474,8 @@ end:
   :: ACTION(SELF.learner != NOBODY && (!SELF.replacing || !RULE(WAIT_FOR_NEW_REVISION)),
             drop_learner(ID))
 
-  /* Learning of a change, and recovering from the loss of both replicas. */
+  /* A restart, learning of a change, and recovering from the loss of both replicas. */
+  :: ACTION(SHARD_COUNT == 3 && !SELF.crashed, restart(ID)) /* With 4 it has too many states. */
   :: ACTION(SELF.view.revision < record.revision && (IS_OWNER(ID) || record.owner == ID),
             read_record(ID))
   :: ACTION(IS_WRITABLE && MAY_SWAP && ID == 2 && record.owner < 2 && record.buddy < 2,

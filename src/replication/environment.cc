@@ -9,6 +9,7 @@ std::string_view GetName(Counter counter) {
       "takeover",
       "handoff",
       "slice_reset",
+      "resumption",
       "deposition",
       "buddy_replacement",
       "lease_expiry",

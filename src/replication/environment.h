@@ -56,6 +56,7 @@ enum class Counter : uint8_t {
   kTakeover,
   kHandoff,
   kReset,
+  kResumption,
   kDeposition,
   kBuddyReplacement,
   kLeaseExpiry,

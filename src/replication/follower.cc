@@ -27,6 +27,16 @@ Follower::Follower(Time now, Context& context, ReplicatedState& state, RecordCli
       synchronized_time_(origin_ == TableOrigin::kHandedOff ? now : Time::min()),
       notice_timer_(context.settings) {}
 
+void Follower::Resume(const Resumption& resumption) {
+  const SavedReplica& saved = resumption.saved;
+  last_offered_stream_ = saved.offered_stream;
+  last_offered_record_ = saved.offered_record;
+  if (!resumption.has_table) return;
+  resumed_ = saved;
+  has_table_ = true;
+  lease_end_time_ = resumption.lease_end_time;
+}
+
 void Follower::HandleOffer(Time now, store::ReplicaId sender, const Offer& offer) {
   const store::SliceRecord& record = records_.record();
   if (records_.Supersedes(offer.record)) return Send(sender.shard, RecordNotice{record});
@@ -74,6 +84,7 @@ void Follower::HandleSegment(Time now, store::ReplicaId sender, const Segment& s
   const absl::Status status = stream_->HandleSegment(now, segment);
   lease_end_time_ = stream_->GetLeaseEndTime(lease_end_time_);
   if (stream_->IsInstalled()) {
+    resumed_.reset();
     has_table_ = true;
     synchronized_time_ = std::max(synchronized_time_, stream_->synchronized_time());
   }
@@ -114,6 +125,7 @@ void Follower::DiscardTable() {
     const store::SliceRecord& record = records_.record();
     if (!records_.IsRecorded()) Send(record.owner.shard, LeaseReturn{record});
   }
+  resumed_.reset();
   has_table_ = false;
   origin_ = TableOrigin::kNone;
   synchronized_time_ = Time::min();
@@ -131,12 +143,13 @@ std::optional<Promotion> Follower::Reconcile(Time now) {
 
 std::optional<Promotion> Follower::FindPromotion(Time now) {
   const store::SliceRecord& record = records_.record();
+  if (resumed_ && resumed_->owned_epoch == record.epoch) return ResumeOwnership(now);
   if (record.epoch == record.initial_epoch) return StartEmpty();
   if (!has_table_ || !record.buddy) return std::nullopt;
 
   handoff_start_ = std::min(handoff_start_, now);
   const bool has_stepped_down = step_down_ && step_down_->record.epoch == record.epoch;
-  if (has_stepped_down && step_down_->is_log_complete) {
+  if (has_stepped_down && step_down_->is_log_complete && !resumed_) {
     ReportEvent(context_, Counter::kHandoff, Event::Severity::kInfo, record,
                 fmt::format("{} has handed the slice over", ToString(record.buddy->shard)));
     Promotion promotion{.cause = OwnershipCause::kHandoff, .lease_end_time = lease_end_time_};
@@ -153,6 +166,24 @@ std::optional<Promotion> Follower::FindPromotion(Time now) {
   if (!has_stepped_down && !(is_due && detector_.VerifySwap(now))) return std::nullopt;
   return is_own_swap ? TakeOver(now, attempt.cause, attempt.start_time)
                      : TakeOver(now, "did not finish its handoff", handoff_start_);
+}
+
+// The buddy may hold any part of the previous process's uncommitted records, as after a takeover.
+std::optional<Promotion> Follower::ResumeOwnership(Time now) {
+  const store::SliceRecord& record = records_.record();
+  // The proposed learner may become the buddy, and this process cannot wait for its acks.
+  if (resumed_->proposal_generation == record.generation) {
+    if (records_.CanWrite(now)) records_.SubmitForcedWrite(now);
+    return std::nullopt;
+  }
+  if (resumed_->resumption_count == kMaxResumptionCount && record.buddy) return std::nullopt;
+  ReportEvent(context_, Counter::kResumption, Event::Severity::kInfo, record,
+              "continues as the owner, with the table of the previous process");
+  return Promotion{
+      .cause = OwnershipCause::kTakeover,
+      .inherited_lag = Duration::max(),
+      .lease_end_time = lease_end_time_,
+      .resumption_count = std::min(resumed_->resumption_count + 1, kMaxResumptionCount)};
 }
 
 Promotion Follower::StartEmpty() {
@@ -191,6 +222,11 @@ Time Follower::Poll(Time now) {
     if (detector_.IsVerifyingSwap()) return deadline;
     return std::min(deadline,
                     handoff_start_ + kHandoffWaitFactor * context_.settings.handoff_timeout);
+  }
+  // A learner's acks have ended with its process, and only they would get it a Release.
+  if (resumed_ && !stream_ && !records_.IsRecorded()) {
+    if (notice_timer_.ConsumeExpiry(now)) Send(record.owner.shard, Reject{last_offered_stream_});
+    return std::min(deadline, notice_timer_.deadline());
   }
   if (origin_ != TableOrigin::kNone) {
     if (notice_timer_.ConsumeExpiry(now)) {

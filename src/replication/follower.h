@@ -7,6 +7,7 @@
 #include "replication/replica_status.h"
 #include "replication/retransmission_timer.h"
 #include "replication/role_change.h"
+#include "replication/saved_replica.h"
 
 namespace shardnat::replication {
 
@@ -16,6 +17,14 @@ class Follower {
  public:
   Follower(Time now, Context& context, ReplicatedState& state, RecordClient& records,
            const FormerOwnership& ownership);
+
+  // May only be the first call.
+  void Resume(const Resumption& resumption);
+  // Writes the last Offer to `saved`.
+  void SaveOffer(SavedReplica& saved) const {
+    saved.offered_stream = last_offered_stream_;
+    saved.offered_record = last_offered_record_;
+  }
 
   // The caller has passed the records of these two messages to the RecordClient.
   void HandleOffer(Time now, store::ReplicaId sender, const Offer& offer);
@@ -65,6 +74,7 @@ class Follower {
   void DiscardTable();
   void Send(ShardId shard, const Message& message);
   std::optional<Promotion> FindPromotion(Time now);
+  std::optional<Promotion> ResumeOwnership(Time now);
   Promotion StartEmpty();
   Promotion TakeOver(Time now, std::string_view cause, Time start_time);
 
@@ -77,6 +87,8 @@ class Follower {
   TableOrigin origin_;
   const Epoch first_epoch_;
   bool has_table_;
+  // While the table is that of the previous process, whose sessions had other ids.
+  std::optional<SavedReplica> resumed_;
   Time lease_end_time_;
   const Time stale_lease_end_time_;  // Of its time as owner.
   // The live table has every record that its owner had appended at this time.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "replication/events.h"
+#include "replication/saved_replica.h"
 
 namespace shardnat::replication {
 namespace {
@@ -22,11 +23,13 @@ Owner::Owner(Time now, Context& context, ReplicatedState& state, RecordClient& r
       state_(state),
       records_(records),
       epoch_(records.record().epoch),
+      resumption_count_(promotion.resumption_count),
       inherited_lease_end_time_(promotion.lease_end_time),
       log_(now, context, state, records.record(), promotion),
       reconfigurer_(context, records, log_, history) {
   log_.AdvanceConfirmationTime(records.confirmation_time());
-  state_.StartOwning(now, epoch_, promotion.cause, log_);
+  state_.StartOwning(now, epoch_ << kResumptionBitCount | promotion.resumption_count,
+                     promotion.cause, log_);
   state_.SetStaleLease(log_.GetStaleLease());
 }
 

@@ -44,6 +44,7 @@ class Owner {
   bool CanTranslate(Time now) const { return HasLease(now) && !IsHandingOff(); }
 
   Epoch epoch() const { return epoch_; }
+  uint32_t resumption_count() const { return resumption_count_; }  // See SavedReplica.
   const OwnerLog& log() const { return log_; }
 
  private:
@@ -60,6 +61,7 @@ class Owner {
   ReplicatedState& state_;
   RecordClient& records_;
   const Epoch epoch_;
+  const uint32_t resumption_count_;
   const Time inherited_lease_end_time_;
   OwnerLog log_;
   Reconfigurer reconfigurer_;

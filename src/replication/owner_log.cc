@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "replication/saved_replica.h"
 
 namespace shardnat::replication {
 
@@ -26,6 +27,8 @@ OwnerLog::OwnerLog(Time now, Context& context, ReplicatedState& state,
       inherited_lag_(promotion.inherited_lag),
       record_(record),
       replaced_buddies_(promotion.stale_lease) {
+  // A follower accepts only a stream with a greater id than the last.
+  stream_count_ = promotion.resumption_count << (32 - kResumptionBitCount);
   if (record.buddy) {
     buddy_ = OpenStream(now, *record.buddy, promotion.cause == OwnershipCause::kHandoff);
   }
@@ -34,6 +37,7 @@ OwnerLog::OwnerLog(Time now, Context& context, ReplicatedState& state,
 
 LogIndex OwnerLog::Append(Bytes record) {
   SHARDNAT_CHECK(!record.empty() && record.size() <= kMaxRecordSize);
+  state_.SaveRecord(record);
   return AppendEntry(record);
 }
 
@@ -102,7 +106,12 @@ void OwnerLog::HandleAck(Time now, store::ReplicaId sender, const Ack& ack) {
 
 void OwnerLog::HandleReject(store::ReplicaId sender, const Reject& reject) {
   OutgoingStream* stream = FindStream(sender);
-  if (stream != nullptr && stream->id() == reject.stream) stream->HandleReject();
+  if (stream == nullptr) {
+    SendMessage(context_, record_.id, sender.shard, RecordNotice{record_});
+    SendMessage(context_, record_.id, sender.shard, Release{reject.stream});
+  } else if (stream->id() == reject.stream) {
+    stream->HandleReject();
+  }
 }
 
 void OwnerLog::HandleLeaseReturn(store::ReplicaId sender, const LeaseReturn& lease_return) {

@@ -179,6 +179,7 @@ void RecordClient::SubmitForcedWrite(Time now) {
 
 void RecordClient::SubmitSuccessor(Time now, store::SliceRecord next) {
   SHARDNAT_CHECK(CanWrite(now));
+  prepare_write_();
   next.generation = record_.generation + 1;
   Submit(now, write_, {.conditions = {stored_}, .writes = {store::EncodeRecord(next)}});
 }

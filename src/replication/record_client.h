@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "replication/environment.h"
@@ -20,6 +21,11 @@ bool IsWriteProbe(const store::Transaction& transaction);
 class RecordClient {
  public:
   RecordClient(Context& context, const store::SliceRecord& record);
+
+  // `prepare_write` is called before each transition is submitted.
+  void SetWriteHandler(std::function<void()> prepare_write) {
+    prepare_write_ = std::move(prepare_write);
+  }
 
   // Takes a record that the store held at some time. Ignores it unless it is newer, or if
   // Supersedes() it.
@@ -80,6 +86,7 @@ class RecordClient {
   Time GetNextSubmitTime(const Request& request) const;
 
   Context& context_;
+  std::function<void()> prepare_write_ = [] {};
   store::SliceRecord record_;
   store::Transaction::Condition stored_;  // What the store is believed to hold.
   Time confirmation_time_ = Time::min();

@@ -13,6 +13,26 @@ Replica::Replica(Time now, Context& context, const store::SliceRecord& record,
                  ReplicatedState& state)
     : context_(context), state_(state), records_(context, record), history_(context.settings) {
   follower_.emplace(now, context_, state_, records_, FormerOwnership{});
+  records_.SetWriteHandler([this] { Save(); });
+}
+
+void Replica::Resume(const Resumption& resumption) {
+  records_.LearnFromOwner(resumption.saved.offered_record);
+  follower_->Resume(resumption);
+  saved_ = resumption.saved;
+  state_.SaveReplica(AsBytes(EncodeSavedReplica(saved_)));
+}
+
+void Replica::Save() {
+  SavedReplica next = saved_;
+  next.record = GetRecord();
+  if (follower_) follower_->SaveOffer(next);
+  if (owner_) {
+    next.owned_epoch = owner_->epoch();
+    next.resumption_count = owner_->resumption_count();
+    if (owner_->log().is_learner_proposed()) next.proposal_generation = owner_->log().generation();
+  }
+  if (std::exchange(saved_, next) != next) state_.SaveReplica(AsBytes(EncodeSavedReplica(next)));
 }
 
 void Replica::HandlePeerMessage(Time now, store::ReplicaId sender, Bytes message) {
@@ -27,7 +47,10 @@ void Replica::Handle(Time now, store::ReplicaId sender, const Offer& offer) {
     owner_->AbortHandoff();
   }
   Reconcile(now);
-  if (follower_) return follower_->HandleOffer(now, sender, offer);
+  if (follower_) {
+    follower_->HandleOffer(now, sender, offer);
+    return Save();
+  }
   SendMessage(context_, GetRecord().id, sender.shard, RecordNotice{GetRecord()});
 }
 
@@ -93,6 +116,7 @@ void Replica::HandleClusterChange(Time now) {
 }
 
 void Replica::Reconcile(Time now) {
+  Save();
   if (owner_) {
     const std::optional<FormerOwnership> ownership = owner_->Reconcile(now);
     if (!ownership) return;
@@ -102,10 +126,11 @@ void Replica::Reconcile(Time now) {
   const std::optional<Promotion> promotion = follower_->Reconcile(now);
   if (!promotion) return;
   follower_.reset();
-  if (promotion->cause == OwnershipCause::kTakeover) {
+  if (promotion->cause == OwnershipCause::kTakeover && promotion->resumption_count == 0) {
     history_.RecordFailure(now, GetRecord().buddy->shard);
   }
   owner_.emplace(now, context_, state_, records_, history_, *promotion);
+  Save();
 }
 
 Time Replica::Poll(Time now) {

@@ -48,6 +48,10 @@ class Replica {
   Replica(const Replica&) = delete;
   Replica& operator=(const Replica&) = delete;
 
+  // May only be the first call. `resumption.saved.record` is the record of the constructor, and the
+  // state has the table of the previous process if that had one.
+  void Resume(const Resumption& resumption);
+
   // `sender` is the authenticated peer of the link. `message` is not a WitnessQuery.
   void HandlePeerMessage(Time now, store::ReplicaId sender, Bytes message);
 
@@ -102,6 +106,8 @@ class Replica {
 
   // Changes the role if the newest record requires it.
   void Reconcile(Time now);
+  // Must precede each message, transaction and change of the table that depends on what it saves.
+  void Save();
   bool IsIdle() const;
   bool MayHoldLastCopy() const;
 
@@ -112,6 +118,7 @@ class Replica {
   // Exactly one of the two has a value.
   std::optional<Owner> owner_;
   std::optional<Follower> follower_;
+  SavedReplica saved_;
   Time idle_since_ = kNever;
 };
 

@@ -29,7 +29,7 @@ struct StaleLease {
 // The largest log record or snapshot chunk, in bytes.
 inline constexpr size_t kMaxRecordSize = 1220;
 
-// The owner's log, as the state uses it. No method calls back into the state.
+// The owner's log, as the state uses it. Only Append() calls back, with SaveRecord().
 class Log {
  public:
   virtual ~Log() = default;
@@ -100,8 +100,9 @@ class ReplicatedState {
 
   // As owner.
 
-  // `log` is empty, and valid until StopOwning() returns. Sessions left unconfirmed by an earlier
-  // StopOwning() are confirmed by the commit of any index of `log`, such as a barrier's.
+  // `epoch` orders all ownerships of the slice, also those of one record's epoch that a restart
+  // separates. `log` is empty, and valid until StopOwning() returns. Sessions left unconfirmed by
+  // an earlier StopOwning() are confirmed by the commit of any index of `log`, such as a barrier's.
   virtual void StartOwning(Time now, Epoch epoch, OwnershipCause cause, Log& log) = 0;
 
   // The commit index has risen to `commit_index`. May append.
@@ -157,6 +158,13 @@ class ReplicatedState {
 
   // Empties the live table. There is no staging table.
   virtual void Clear() = 0;
+
+  // For the shard's next process, which also gets the live table from StartOwning() or
+  // InstallStaging() until Clear().
+  // Replaces the EncodeSavedReplica() of this replica.
+  virtual void SaveReplica(Bytes /*replica*/) {}
+  // Called by Log::Append(), before any other node can learn of `record`.
+  virtual void SaveRecord(Bytes /*record*/) {}
 };
 
 }  // namespace shardnat::replication

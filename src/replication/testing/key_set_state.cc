@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/check.h"
+#include "replication/saved_replica.h"
 
 namespace shardnat::replication {
 namespace {
@@ -45,6 +46,7 @@ void KeySetState::Insert(Time now, Key key) {
 }
 
 void KeySetState::StartOwning(Time now, Epoch epoch, OwnershipCause cause, Log& log) {
+  epoch >>= kResumptionBitCount;
   SHARDNAT_CHECK(log_ == nullptr && !IsStaging() && epoch > last_ownership_.epoch);
   log_ = &log;
   uncommitted_.clear();
