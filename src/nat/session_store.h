@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "absl/container/btree_map.h"
+#include "absl/container/flat_hash_map.h"
 #include "nat/session_pool.h"
 #include "nat/udp_address_index.h"
 
@@ -49,7 +49,7 @@ class SessionStore {
   // Sessions in any status.
   uint32_t GetSessionCount() const { return session_count_; }
   uint32_t CountSessions(VmId vm) const;
-  std::vector<VmId> ListVms() const;  // Those that have a session.
+  std::vector<VmId> ListVms() const;  // Those that have a session, sorted.
   // Every session's id is below this limit, which never decreases.
   SessionId GetIdLimit() const { return id_limit_; }
   // Returns null if `id` is not in use.
@@ -68,6 +68,7 @@ class SessionStore {
   void PrefetchEndpoint(Endpoint public_endpoint) const {
     pool_.PrefetchBucket(pool_.GetEndpointKey(table_id_, public_endpoint));
   }
+  void PrefetchVm(VmId vm) const { vms_.prefetch(vm); }
   // These load an entry. `id` need not be in use.
   void PrefetchFlowSession(const packet::FlowKey& flow) const;
   void PrefetchSession(SessionId id) const;
@@ -106,8 +107,7 @@ class SessionStore {
   SessionPool& pool_;
   const TableId table_id_;
   std::vector<Page> pages_{1};  // They cover `id_limit_`.
-  // A tree, because the growth of a hash table would stall the worker.
-  absl::btree_map<VmId, VmUsage> vms_;
+  absl::flat_hash_map<VmId, VmUsage> vms_;
   UdpAddressIndex udp_address_index_;
   SessionId id_limit_ = 1;
   SessionId next_id_ = 1;  // Where ChooseId() continues.
