@@ -16,6 +16,46 @@ struct SessionMatch {
   uint32_t location_version = 0;
 };
 
+// Names a session by a packet's fields. It is three words, because a BPF function takes only
+// scalars.
+struct SessionQuery {
+  // For an outbound packet.
+  static SessionQuery ForFlow(TableId table, const packet::FlowKey& flow) {
+    return {PackEndpoint(flow.inside) << 16 | table, PackRemote(flow.remote, flow.protocol),
+            ToNumber(flow.tenant)};
+  }
+  static SessionQuery ForReply(TableId table, packet::Protocol protocol, Endpoint remote,
+                               Endpoint public_endpoint) {
+    return {PackEndpoint(public_endpoint) << 16 | table, PackRemote(remote, protocol), kAnyTenant};
+  }
+
+  IndexKey GetIndexKey(const nat::IndexSettings& settings) const {
+    const auto table = static_cast<TableId>(local_and_table);
+    const Endpoint local = UnpackEndpoint(local_and_table >> 16);
+    if (tenant == kAnyTenant) return IndexKey::ForPublicEndpoint(settings, table, local);
+    return IndexKey::ForFlow(
+        settings, table,
+        {static_cast<TenantId>(tenant), static_cast<packet::Protocol>(remote_and_protocol & 0xff),
+         local, UnpackEndpoint(remote_and_protocol >> 8)});
+  }
+  bool Matches(const nat::SessionHeader& session) const {
+    const Endpoint local =
+        tenant == kAnyTenant ? session.GetPublicEndpoint() : session.GetInsideEndpoint();
+    return session.table != 0 && (PackEndpoint(local) << 16 | session.table) == local_and_table &&
+           PackRemote(session.GetRemoteEndpoint(), session.protocol) == remote_and_protocol &&
+           (tenant == kAnyTenant || tenant == ToNumber(session.tenant));
+  }
+
+  static constexpr uint64_t kAnyTenant = uint64_t{1} << 32;
+  static uint64_t PackRemote(Endpoint remote, packet::Protocol protocol) {
+    return PackEndpoint(remote) << 8 | ToNumber(protocol);
+  }
+
+  uint64_t local_and_table;  // The inside endpoint, or for a reply the public one.
+  uint64_t remote_and_protocol;
+  uint64_t tenant;
+};
+
 // What a slice allows at one moment.
 struct SliceState {
   TableId table = 0;
@@ -83,18 +123,30 @@ class TableReader {
     return tunnel::kAnySlice;
   }
 
-  // Finds the session whose binding satisfies `matches`, and leaves `match.session` null if none.
-  template <typename Predicate>
-  void FindSession(const IndexKey& key, Predicate matches, SessionMatch& match) const {
-    Session* session = nullptr;
+  // Returns the index of an entry that seems to match `query`, or -1. It ignores the seqlock.
+  int SearchIndex(SessionQuery query) const {
+    int found_index = -1;
     const auto get_bucket = [this](uint32_t index) { return GetEntry<IndexBucket>(index); };
-    const bool is_found = key.Find(get_bucket, [&](uint32_t index) {
-      session = GetEntry<Session>(index);
-      if (session == nullptr) return false;
-      session->StartRead(match.binding);
-      return matches(match.binding) && session->IsUnchangedSince(match.binding);
+    query.GetIndexKey(shard_.settings.index).Find(get_bucket, [&](uint32_t index) {
+      const auto* session = GetEntry<Session>(index);
+      if (session == nullptr || !query.Matches(*session)) return false;
+      found_index = static_cast<int>(index);
+      return true;
     });
-    if (!is_found) return;
+    return found_index;
+  }
+
+  // Leaves `match.session` null if there is no such session.
+  void FindSession(SessionQuery query, SessionMatch& match) const {
+#ifdef __bpf__
+    const int index = memory_.SearchIndex(query);
+#else
+    const int index = SearchIndex(query);
+#endif
+    auto* session = index < 0 ? nullptr : GetEntry<Session>(index);
+    if (session == nullptr) return;
+    session->StartRead(match.binding);
+    if (!query.Matches(match.binding) || !session->IsUnchangedSince(match.binding)) return;
     // In this order. See nat::SessionPool::SetConnectionNumber().
     match.connection_number = session->connection_number;
     tunnel::PreventReordering();

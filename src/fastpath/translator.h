@@ -86,13 +86,8 @@ class Translator {
     slice_ = tables_.ReadSlice(slice_id_, now_ns_);
     if (packet_.shape == PacketShape::kTranslatable) {
       tables_.FindSession(
-          IndexKey::ForFlow(shard_.settings.index, slice_.table,
-                            {tenant, packet_.protocol, packet_.source, packet_.destination}),
-          [&](const nat::SessionHeader& binding) {
-            return HasProtocolAndTable(binding) && binding.tenant == tenant &&
-                   binding.GetInsideEndpoint() == packet_.source &&
-                   binding.GetRemoteEndpoint() == packet_.destination;
-          },
+          SessionQuery::ForFlow(slice_.table,
+                                {tenant, packet_.protocol, packet_.source, packet_.destination}),
           match_);
     }
 
@@ -138,15 +133,8 @@ class Translator {
       return PassToWorker(IdentifySource(TrafficClass::kUnknownReply, ip_header, end));
     }
     slice_ = tables_.ReadSlice(slice_id_, now_ns_);
-    const IndexKey key =
-        IndexKey::ForPublicEndpoint(shard_.settings.index, slice_.table, packet_.destination);
     tables_.FindSession(
-        key,
-        [&](const nat::SessionHeader& binding) {
-          return HasProtocolAndTable(binding) &&
-                 binding.GetPublicEndpoint() == packet_.destination &&
-                 binding.GetRemoteEndpoint() == packet_.source;
-        },
+        SessionQuery::ForReply(slice_.table, packet_.protocol, packet_.source, packet_.destination),
         match_);
     if (match_.session == nullptr) {
       if (slice_.has_lease && slice_.is_complete && tables_.IsCurrent(slice_id_, slice_)) {
@@ -213,11 +201,6 @@ class Translator {
     auto* entry = memory_.template GetEntry<AdmissionEntry>(verdict_.worker_index);
     verdict_.has_credit = entry != nullptr && entry->credits.TryTakeCredit(tenant);
     return verdict_.has_credit ? Counter::kPassedToWorker : Counter::kRefusedWithoutCredit;
-  }
-
-  bool HasProtocolAndTable(const nat::SessionHeader& binding) const {
-    return binding.protocol == packet_.protocol && binding.table == slice_.table &&
-           binding.table != 0;
   }
 
   bool DeriveKey(const tunnel::AttachmentId& attachment, const uint8_t* ip_header,

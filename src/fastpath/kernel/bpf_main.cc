@@ -39,6 +39,11 @@ SHARDNAT_BPF_ARRAY(queue_shares, shardnat::bpf::QueueShares);
 SHARDNAT_BPF_MAP(frame_states, BPF_MAP_TYPE_PERCPU_ARRAY, sizeof(uint32_t), sizeof(FrameState), 0);
 
 namespace shardnat::fastpath {
+
+// Inlined, its loop would take most of the verifier's budget of instructions.
+SHARDNAT_BPF_FUNCTION SearchSessionIndex(uint64_t local_and_table, uint64_t remote_and_protocol,
+                                         uint64_t tenant);
+
 namespace {
 
 using bpf::kDatagramOffset;
@@ -63,6 +68,10 @@ struct KernelMemory {
       index %= kChunkSize<Entry>;
     }
     return bpf::FindValue<Entry>(map, index);
+  }
+
+  static int SearchIndex(SessionQuery query) {
+    return SearchSessionIndex(query.local_and_table, query.remote_and_protocol, query.tenant);
   }
 
   static uint32_t GetCpuIndex() { return bpf::GetCpuIndex(); }
@@ -195,6 +204,15 @@ class FrameFinisher {
 };
 
 }  // namespace
+
+SHARDNAT_BPF_FUNCTION SearchSessionIndex(uint64_t local_and_table, uint64_t remote_and_protocol,
+                                         uint64_t tenant) {
+  const auto* shard_entry = KernelMemory::GetEntry<ShardEntry>(0);
+  if (shard_entry == nullptr) return -1;
+  KernelMemory memory;
+  return TableReader(memory, *shard_entry)
+      .SearchIndex({local_and_table, remote_and_protocol, tenant});
+}
 
 // Returns 0 if it has written the CPU's FrameState.
 SHARDNAT_BPF_FUNCTION TranslateFrame(xdp_md* context) {
