@@ -1,6 +1,5 @@
 #include "shard/packet_input.h"
 
-#include "base/concatenate.h"
 #include "packet/ip_header.h"
 #include "tunnel/keys.h"
 #include "tunnel/lookup_message.h"
@@ -181,7 +180,9 @@ std::optional<SliceInput> PacketInput::AnswerHostMessage(Time now, Bytes datagra
     }
     const tunnel::AttachmentMessage location{sender->attachment, sender->inside_address,
                                              header->stamp.send_time};
-    slice_message_ = ConcatenateBytes(wire::EncodeRecord(location), message);
+    const Bytes prefix = wire::EncodeRecord(location);
+    slice_message_.assign(prefix.begin(), prefix.end());
+    slice_message_.insert(slice_message_.end(), message.begin(), message.end());
     return SliceInput{Kind::kMessage,
                       {.slice = header->hop.slice, .history = history},
                       slice_message_,

@@ -13,10 +13,9 @@ using store::VmRecord;
 
 void VmDirectory::SetKeys(std::vector<tunnel::ClusterKey> keys) {
   keys_ = std::move(keys);
-  stored_locations_.clear();
+  for (auto& [vm, entry] : entries_) entry.location.reset();
   absl::erase_if(observed_, [&](const auto& entry) {
-    return GetRank(entry.second.location.attachment) <
-           GetRank(LocateInStore(entry.first).attachment);
+    return GetRank(entry.second.attachment) < GetRank(LocateInStore(entry.first).attachment);
   });
 }
 
@@ -64,26 +63,47 @@ void VmDirectory::UpdateDetaches(Time now, const VmRecord* old_record, const VmR
 }
 
 void VmDirectory::HandleRecordChange(VmId vm, const store::VmRecord* record) {
-  stored_locations_.erase(vm);
+  InvalidateLocation(vm);
   const auto observed = observed_.find(vm);
   if (record != nullptr && observed != observed_.end()) {
-    const tunnel::AttachmentId& attachment = observed->second.location.attachment;
+    const tunnel::AttachmentId& attachment = observed->second.attachment;
     if (record->is_detached ? attachment.move_counter <= record->move_counter
                             : GetRank(attachment) <= GetRank(LocateInStore(vm).attachment)) {
       observed_.erase(observed);
     }
   }
   if (const auto newer = observed_.find(vm); newer != observed_.end()) {
-    const VmLocation& location = newer->second.location;
+    const VmLocation& location = newer->second;
     detaches_.RecordAttachment(vm, location.attachment.tenant, location.inside_address);
   } else if (record == nullptr || record->is_detached) {
-    clocks_.erase(vm);
+    entries_.erase(vm);
   }
   handle_change_(vm);
 }
 
+void VmDirectory::InvalidateLocation(VmId vm) {
+  if (const auto entry = entries_.find(vm); entry != entries_.end()) entry->second.location.reset();
+}
+
+const VmDirectory::HostClock* VmDirectory::FindClock(VmId vm) const {
+  const auto entry = entries_.find(vm);
+  return entry != entries_.end() && entry->second.clock ? &*entry->second.clock : nullptr;
+}
+
 VmLocation VmDirectory::MakeLocation(const tunnel::AttachmentId& attachment,
                                      Ipv4Address inside_address) const {
+  if (const auto entry = entries_.find(attachment.vm); entry != entries_.end()) {
+    const std::optional<VmLocation>& location = entry->second.location;
+    if (location && location->attachment == attachment &&
+        location->inside_address == inside_address) {
+      return *location;
+    }
+  }
+  return DeriveLocation(attachment, inside_address);
+}
+
+VmLocation VmDirectory::DeriveLocation(const tunnel::AttachmentId& attachment,
+                                       Ipv4Address inside_address) const {
   const tunnel::ClusterKey* key = tunnel::FindClusterKey(keys_, attachment.key_id);
   if (key == nullptr) return {.attachment = attachment, .inside_address = inside_address};
   return {attachment, tunnel::DeriveAttachmentKey(key->attachment_key, attachment, inside_address),
@@ -91,30 +111,30 @@ VmLocation VmDirectory::MakeLocation(const tunnel::AttachmentId& attachment,
 }
 
 VmLocation VmDirectory::Locate(VmId vm) const {
+  const auto entry = entries_.find(vm);
+  if (entry != entries_.end() && entry->second.location) return *entry->second.location;
   const auto observed = observed_.find(vm);
-  if (observed == observed_.end()) return LocateInStore(vm);
-  const VmLocation& location = observed->second.location;
-  return MakeLocation(location.attachment, location.inside_address);
+  const VmLocation location =
+      observed == observed_.end()
+          ? LocateInStore(vm)
+          : DeriveLocation(observed->second.attachment, observed->second.inside_address);
+  if (location != VmLocation()) entries_[vm].location = location;
+  return location;
 }
 
 VmLocation VmDirectory::LocateInStore(VmId vm) const {
-  const auto cached = stored_locations_.find(vm);
-  if (cached != stored_locations_.end()) return cached->second;
   const store::VmRecord* record = store::FindVmRecord(records_, vm);
   if (record == nullptr || record->is_detached) return {};
-  return stored_locations_[vm] =
-             MakeLocation({vm, record->tenant, record->move_counter, record->host_endpoint.address,
-                           record->host_endpoint.port, tunnel::KeyId{record->key_id}},
-                          record->inside_address);
+  return DeriveLocation({vm, record->tenant, record->move_counter, record->host_endpoint.address,
+                         record->host_endpoint.port, tunnel::KeyId{record->key_id}},
+                        record->inside_address);
 }
 
 bool VmDirectory::Observe(const VmLocation& sender) {
   const VmId vm = sender.attachment.vm;
   const VmLocation current = Locate(vm);
   if (current == sender) {
-    if (const auto observed = observed_.find(vm); observed != observed_.end()) {
-      observed->second.is_recent = true;
-    }
+    entries_[vm].is_recent = true;
     return true;
   }
   const store::VmRecord* record = store::FindVmRecord(records_, vm);
@@ -134,8 +154,10 @@ bool VmDirectory::Observe(const VmLocation& sender) {
   if (sender == LocateInStore(vm)) {
     observed_.erase(vm);
   } else {
-    observed_[vm] = {sender};
+    observed_[vm] = sender;
+    entries_[vm].is_recent = true;
   }
+  InvalidateLocation(vm);
   if (record != nullptr)
     detaches_.RecordAttachment(vm, sender.attachment.tenant, sender.inside_address);
   handle_change_(vm);
@@ -144,11 +166,10 @@ bool VmDirectory::Observe(const VmLocation& sender) {
 
 std::optional<tunnel::AttachmentMessage> VmDirectory::ExportLocation(VmId vm) const {
   if (const VmLocation location = Locate(vm); location != VmLocation()) {
-    const auto entry = clocks_.find(vm);
-    const bool has_clock =
-        entry != clocks_.end() && entry->second.host == location.attachment.GetHostEndpoint();
+    const HostClock* entry = FindClock(vm);
+    const bool has_clock = entry != nullptr && entry->host == location.attachment.GetHostEndpoint();
     return tunnel::AttachmentMessage{location.attachment, location.inside_address,
-                                     has_clock ? entry->second.clock.latest_send_time() : 0};
+                                     has_clock ? entry->clock.latest_send_time() : 0};
   }
   const VmRecord* record = store::FindVmRecord(records_, vm);
   if (record == nullptr || !detaches_.IsDetached(vm)) return std::nullopt;
@@ -182,24 +203,23 @@ void VmDirectory::AdoptLocation(const tunnel::AttachmentMessage& location) {
 Duration VmDirectory::RecordAndGetMinAge(Time arrival_time, const tunnel::AttachmentId& sender,
                                          tunnel::CoarseTime send_time) {
   const HostClock first{sender.GetHostEndpoint(), sender.move_counter, {arrival_time, send_time}};
-  HostClock& entry = clocks_.try_emplace(sender.vm, first).first->second;
-  if (entry.host != first.host) entry = first;
-  entry.move_counter = std::max(entry.move_counter, sender.move_counter);
-  return entry.clock.RecordAndGetMinAge(arrival_time, send_time);
+  std::optional<HostClock>& entry = entries_[sender.vm].clock;
+  if (!entry || entry->host != first.host) entry = first;
+  entry->move_counter = std::max(entry->move_counter, sender.move_counter);
+  return entry->clock.RecordAndGetMinAge(arrival_time, send_time);
 }
 
 Duration VmDirectory::GetMinAge(Time now, VmId vm, uint32_t move_counter,
                                 tunnel::CoarseTime send_time) const {
-  const auto entry = clocks_.find(vm);
-  if (send_time == 0 || entry == clocks_.end() || entry->second.move_counter != move_counter)
-    return 0s;
-  return entry->second.clock.GetMinAge(now, send_time);
+  const HostClock* entry = FindClock(vm);
+  if (send_time == 0 || entry == nullptr || entry->move_counter != move_counter) return 0s;
+  return entry->clock.GetMinAge(now, send_time);
 }
 
 std::vector<VmId> VmDirectory::ListVmsHeardSince(Time min_time) const {
   std::vector<VmId> vms;
-  for (const auto& [vm, entry] : clocks_) {
-    if (entry.clock.GetAdvanceTime() >= min_time) vms.push_back(vm);
+  for (const auto& [vm, entry] : entries_) {
+    if (entry.clock && entry.clock->clock.GetAdvanceTime() >= min_time) vms.push_back(vm);
   }
   std::ranges::sort(vms);
   return vms;
@@ -209,11 +229,11 @@ void VmDirectory::ForgetUnusedVms(absl::FunctionRef<bool(VmId)> may_have_session
   for (auto next = observed_.begin(); next != observed_.end();) {
     const auto entry = next++;
     const VmId vm = entry->first;
-    if (std::exchange(entry->second.is_recent, false) ||
+    if (std::exchange(entries_[vm].is_recent, false) ||
         store::FindVmRecord(records_, vm) != nullptr || may_have_sessions(vm)) {
       continue;
     }
-    clocks_.erase(vm);
+    entries_.erase(vm);
     observed_.erase(entry);
   }
 }

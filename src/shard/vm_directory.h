@@ -35,6 +35,8 @@ class VmDirectory {
   // Not `is_known` unless the attachment's cluster key is one of keys().
   fastpath::VmLocation MakeLocation(const tunnel::AttachmentId& attachment,
                                     Ipv4Address inside_address) const;
+  // Starts loading what the other methods read for `vm`.
+  void PrefetchVm(VmId vm) const { entries_.prefetch(vm); }
   // Returns a default value if the VM has no attachment.
   fastpath::VmLocation Locate(VmId vm) const;
   // Whether the VM's location is one that the store lacks, so that other shards may not have it.
@@ -64,16 +66,23 @@ class VmDirectory {
   void ForgetUnusedVms(absl::FunctionRef<bool(VmId)> may_have_sessions);
 
  private:
-  struct Observation {
-    fastpath::VmLocation location;
-    bool is_recent = true;
-  };
   struct HostClock {
     Endpoint host;
     uint32_t move_counter = 0;
     tunnel::PeerClock clock;
   };
 
+  // All that a packet needs, in one place.
+  struct Entry {
+    std::optional<fastpath::VmLocation> location;  // Caches Locate(), which derives a key.
+    bool is_recent = false;                        // See ForgetUnusedVms().
+    std::optional<HostClock> clock;
+  };
+
+  void InvalidateLocation(VmId vm);
+  fastpath::VmLocation DeriveLocation(const tunnel::AttachmentId& attachment,
+                                      Ipv4Address inside_address) const;
+  const HostClock* FindClock(VmId vm) const;
   // Orders the attachments of one VM. An unknown key counts as the oldest.
   std::tuple<uint32_t, Endpoint, ptrdiff_t> GetRank(const tunnel::AttachmentId& attachment) const;
   fastpath::VmLocation LocateInStore(VmId vm) const;
@@ -84,12 +93,10 @@ class VmDirectory {
   ChangeHandler handle_change_;
   std::vector<tunnel::ClusterKey> keys_;
   store::VmTable records_;
-  // Caches LocateInStore() for attached VMs, because it derives a key.
-  mutable absl::flat_hash_map<VmId, fastpath::VmLocation> stored_locations_;
   bool has_records_ = false;
   nat::DetachHistory detaches_;
-  absl::flat_hash_map<VmId, Observation> observed_;
-  absl::flat_hash_map<VmId, HostClock> clocks_;  // Only of VMs that are attached or observed.
+  absl::flat_hash_map<VmId, fastpath::VmLocation> observed_;
+  mutable absl::flat_hash_map<VmId, Entry> entries_;  // Only of VMs that are attached or observed.
 };
 
 }  // namespace shardnat::shard
