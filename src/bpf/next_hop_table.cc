@@ -31,12 +31,29 @@ absl::Status NextHopTable::Refresh() {
         "cannot change the XDP program's next hop of {}", ToString(destination)));
     has_outdated_entries_ |= entry.has_value();
     entry = next_hop;
+    has_unpublished_changes_ = true;
   }
+  if (std::exchange(has_unpublished_changes_, false)) PublishSnapshot();
   const absl::Status status =
       entries_[kInternetDestination] ? absl::OkStatus() : CheckInternetRoute(netlink);
   const std::scoped_lock lock(mutex_);
   internet_status_ = status;
   return absl::OkStatus();
+}
+
+void NextHopTable::PublishSnapshot() {
+  auto snapshot = std::make_shared<Snapshot>();
+  for (const auto& [destination, next_hop] : entries_) {
+    if (next_hop) snapshot->entries[destination] = *next_hop;
+  }
+  const std::scoped_lock lock(mutex_);
+  snapshot_.swap(snapshot);
+  snapshot->is_outdated = true;
+}
+
+std::shared_ptr<const NextHopTable::Snapshot> NextHopTable::GetSnapshot() const {
+  const std::scoped_lock lock(mutex_);
+  return snapshot_;
 }
 
 absl::Status NextHopTable::GetInternetStatus() const {

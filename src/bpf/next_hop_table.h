@@ -1,13 +1,16 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "absl/container/flat_hash_map.h"
 #include "absl/status/status.h"
 #include "bpf/next_hop.h"
 #include "io/route_lookup.h"
@@ -20,6 +23,11 @@ class NextHopTable {
  public:
   // Returns the device and VLAN of a NextHop for an interface, or why XDP cannot send on it.
   using OutputFinder = std::function<absl::StatusOr<NextHop>(const std::string& interface_name)>;
+
+  struct Snapshot {
+    absl::flat_hash_map<Ipv4Address, NextHop> entries;
+    std::atomic<bool> is_outdated = false;
+  };
 
   // The route of `internet_address` stands for kInternetDestination.
   NextHopTable(int map_descriptor, OutputFinder find_output, Ipv4Address internet_address)
@@ -35,10 +43,13 @@ class NextHopTable {
   absl::Status Refresh();
   // Why the program cannot use the current route to the internet, or OK. Thread-safe.
   absl::Status GetInternetStatus() const;
+  // The program's entries as of the last Refresh(). Thread-safe.
+  std::shared_ptr<const Snapshot> GetSnapshot() const;
 
  private:
   using NeighborCache = std::map<std::pair<uint32_t, Ipv4Address>, std::optional<NextHop>>;
 
+  void PublishSnapshot();
   std::vector<Ipv4Address> SelectDestinations();
   absl::Status CheckInternetRoute(io::NetlinkSocket& netlink) const;
   std::optional<NextHop> ResolveDestination(io::NetlinkSocket& netlink, Ipv4Address destination,
@@ -49,8 +60,10 @@ class NextHopTable {
   const OutputFinder find_output_;
   const Ipv4Address internet_address_;
   mutable std::mutex mutex_;
-  absl::Status internet_status_;            // Guarded by `mutex_`.
-  std::set<Ipv4Address> new_destinations_;  // Guarded by `mutex_`.
+  absl::Status internet_status_;                                       // Guarded by `mutex_`.
+  std::set<Ipv4Address> new_destinations_;                             // Guarded by `mutex_`.
+  std::shared_ptr<Snapshot> snapshot_ = std::make_shared<Snapshot>();  // Guarded by `mutex_`.
+  bool has_unpublished_changes_ = false;
   std::map<Ipv4Address, std::optional<NextHop>> entries_;
   Ipv4Address cursor_;
   bool has_outdated_entries_ = false;

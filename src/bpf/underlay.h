@@ -8,6 +8,7 @@
 #include "bpf/program_support.h"
 #include "packet/checksum.h"
 #include "packet/ip_header.h"
+#include "packet/udp_headers.h"
 
 namespace shardnat::bpf {
 
@@ -44,20 +45,7 @@ inline bool ReadUdpEndpoints(const uint8_t* frame, const uint8_t* end, Endpoint&
 // bytes.
 inline void WriteUdpHeaders(uint8_t* frame, Endpoint source, Endpoint destination,
                             uint16_t datagram_size) {
-  namespace ipv4 = packet::ipv4;
-  const uint16_t udp_size = packet::udp::kHeaderSize + datagram_size;
-  uint8_t* ip_header = frame + kIpOffset;
-  Store32(ip_header,
-          uint32_t{ipv4::kVersionWithoutOptions} << 24 | (ipv4::kMinHeaderSize + udp_size));
-  Store32(ip_header + ipv4::kIdOffset, ipv4::kDontFragment);
-  Store32(ip_header + ipv4::kTtlOffset,
-          uint32_t{ipv4::kDefaultTtl} << 24 | uint32_t{ToNumber(packet::Protocol::kUdp)} << 16);
-  Store32(ip_header + ipv4::kSourceOffset, source.address.value);
-  Store32(ip_header + ipv4::kDestinationOffset, destination.address.value);
-  Store16(ip_header + ipv4::kChecksumOffset,
-          packet::ComputeIpChecksum(ip_header, ipv4::kMinHeaderSize));
-  Store32(frame + kUdpOffset, uint32_t{source.port} << 16 | destination.port);
-  Store32(frame + kUdpOffset + packet::udp::kLengthOffset, uint32_t{udp_size} << 16);
+  packet::WriteUdpHeaders(frame + kIpOffset, source, destination, datagram_size);
 }
 
 // After WriteUdpHeaders(), stores the UDP checksum of a datagram that ends with a TCP packet

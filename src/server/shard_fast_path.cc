@@ -25,13 +25,14 @@ Time GetArrivalTime(const bpf::RecordHeader& header, Time& now) {
 absl::StatusOr<std::unique_ptr<ShardFastPath>> ShardFastPath::Load(
     const config::ShardConfig& config) {
   std::unique_ptr<ShardFastPath> path(new ShardFastPath(config));
+  RETURN_IF_ERROR(path->LoadProgram(config));
   for (int index = 0; index < config.core.worker_count; ++index) {
-    ASSIGN_OR_RETURN(
-        io::RawIpSocket uplink,
-        io::RawIpSocket::Open(config.node.socket_buffer_bytes, config.core.link.max_packet_age));
+    const Endpoint source = GetWorkerEndpoint(config.node.listen, index, SocketIndex::kPrimary);
+    ASSIGN_OR_RETURN(DirectOutput uplink,
+                     DirectOutput::Open(*path->next_hops_, source, config.node.socket_buffer_bytes,
+                                        config.core.link.max_packet_age));
     path->uplinks_.push_back(std::move(uplink));
   }
-  RETURN_IF_ERROR(path->LoadProgram(config));
   return path;
 }
 
@@ -79,9 +80,10 @@ absl::Status ShardFastPath::ConnectWorker(Worker& worker, shard::ShardWorker& co
   worker.SetMaxPollInterval(timeout / 2);
   core.SetPollBudget(
       [&worker, timeout] { return os::ReadClock() > worker.GetLastPollTime() + timeout / 12; });
-  io::RawIpSocket& uplink = uplinks_[index];
+  DirectOutput& uplink = uplinks_[index];
   worker.AddOutput({[&uplink] { uplink.FlushPackets(); },
-                    [&uplink](CounterMap& total) { uplink.AddDropCounters(total); }});
+                    [&uplink](CounterMap& total) { uplink.AddDropCounters(total); },
+                    std::bind_front(&DirectOutput::TryWriteTrain, &uplink)});
   RETURN_IF_ERROR(worker.SetLastInput(kernel_->GetFirstPacketQueue(index).GetDescriptor(),
                                       [this, index, &core](Time& now, InputState input_state) {
                                         return ReadFirstPackets(now, input_state, index, core);

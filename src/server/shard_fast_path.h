@@ -8,8 +8,8 @@
 #include "bpf/next_hop_table.h"
 #include "config/shard_config.h"
 #include "fastpath/kernel/kernel_fast_path.h"
-#include "io/raw_ip_socket.h"
 #include "os/exit_marker.h"
+#include "server/direct_output.h"
 #include "server/uplink_filter.h"
 #include "server/worker.h"
 #include "shard/shard_worker.h"
@@ -59,7 +59,7 @@ class ShardFastPath {
   std::optional<bpf::NextHopTable> next_hops_;
   fastpath::TableSet tables_;
   std::optional<os::ExitMarker> exit_marker_;
-  std::deque<io::RawIpSocket> uplinks_;
+  std::deque<DirectOutput> uplinks_;
 };
 
 }  // namespace shardnat::server

@@ -102,6 +102,18 @@ absl::Status Worker::ConfigureThread(const config::ProcessSettings& settings) co
   return os::SetThreadRealtimePriority(settings.realtime_priority);
 }
 
+void Worker::Send(std::span<const DatagramTrain> trains) {
+  for (const Output& output : outputs_) {
+    if (!output.try_write_train) continue;
+    socket_trains_.clear();
+    for (const DatagramTrain& train : trains) {
+      if (!output.try_write_train(train)) socket_trains_.push_back(train);
+    }
+    return transport_->Send(socket_trains_);
+  }
+  transport_->Send(trains);
+}
+
 void Worker::Receive(Time now, std::span<const Datagram> datagrams) {
   if (max_poll_interval_ == Duration::max()) return core_->Receive(now, datagrams);
   for (const Datagram& datagram : datagrams) {

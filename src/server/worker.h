@@ -13,7 +13,7 @@ namespace shardnat::server {
 
 // One thread that drives one core from its sockets and packet devices. After Start(), other threads
 // may call only GetIndex(), GetMailbox() and Stop().
-class Worker final : private NodeCore {
+class Worker final : private NodeCore, private DatagramSender {
  public:
   struct DeviceHandler {
     std::function<void(Time now, std::span<const Bytes> packets)> receive_packets;
@@ -43,6 +43,8 @@ class Worker final : private NodeCore {
   struct Output {
     std::function<void()> flush;  // After each poll.
     std::function<void(CounterMap& total)> add_drop_counters;
+    // Optional, for one output. Returns false to leave the train to the worker's sockets.
+    std::function<bool(const DatagramTrain& train)> try_write_train;
   };
 
   static absl::StatusOr<std::unique_ptr<Worker>> Create(
@@ -51,7 +53,7 @@ class Worker final : private NodeCore {
 
   int GetIndex() const { return index_; }
   io::UdpTransport& GetTransport() { return *transport_; }
-  DatagramSender& GetSender() { return *transport_; }
+  DatagramSender& GetSender() { return *this; }
   int GetSocketBufferBytes() const { return transport_->GetSockets().front().GetBufferBytes(); }
   io::Mailbox& GetMailbox() { return loop_->GetMailbox(); }
 
@@ -82,6 +84,7 @@ class Worker final : private NodeCore {
          std::unique_ptr<io::UdpTransport> transport);
 
   absl::Status ConfigureThread(const config::ProcessSettings& settings) const;
+  void Send(std::span<const DatagramTrain> trains) override;
   void Receive(Time now, std::span<const Datagram> datagrams) override;
   Time Poll(Time now, InputState input_state) override;
   Time PollCore(Time now, InputState input_state);
@@ -97,6 +100,7 @@ class Worker final : private NodeCore {
   std::vector<DatagramInput> datagram_inputs_;
   LastReader read_last_input_;
   std::vector<Output> outputs_;
+  std::vector<DatagramTrain> socket_trains_;
   CounterMap removed_device_drops_;
   std::thread thread_;
 };
