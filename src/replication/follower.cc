@@ -213,7 +213,7 @@ Time Follower::Poll(Time now) {
   const store::SliceRecord& record = records_.record();
   Time deadline =
       detector_.Poll(now, has_table_ && record.buddy == context_.self, GetOfferedGeneration());
-  if (stream_) deadline = std::min(deadline, stream_->Flush(now));
+  deadline = std::min(deadline, FlushLog(now));
 
   // The two replicas of a swap tell each other, because either may be cut off from the store.
   if (handoff_start_ != kNever) {

@@ -57,6 +57,7 @@ class Follower {
 
   // Returns the time of the next call.
   Time Poll(Time now);
+  Time FlushLog(Time now) { return stream_ ? stream_->Flush(now) : kNever; }
 
   // kBuddy also while the follower waits for the end of a handoff to it.
   Role GetRole() const;

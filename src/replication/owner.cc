@@ -98,7 +98,7 @@ FormerOwnership Owner::Stop(Time now, TableOrigin origin) {
 Time Owner::Poll(Time now) {
   Time deadline = handoff_deadline_;
   if (!IsHandingOff()) deadline = std::min(reconfigurer_.Poll(now), MaintainLease(now));
-  return std::min(deadline, log_.Flush(now, GetBuddyLease(now)));
+  return std::min(deadline, FlushLog(now));
 }
 
 Time Owner::GetLeaseEndTime() const {

@@ -32,6 +32,7 @@ class Owner {
 
   // Returns the time of the next call.
   Time Poll(Time now);
+  Time FlushLog(Time now) { return log_.Flush(now, GetBuddyLease(now)); }
 
   bool HasLease(Time now) const { return now < GetLeaseEndTime(); }
   // Also counts the lease that the replica had as buddy.

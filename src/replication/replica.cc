@@ -35,10 +35,15 @@ void Replica::Save() {
   if (std::exchange(saved_, next) != next) state_.SaveReplica(AsBytes(EncodeSavedReplica(next)));
 }
 
-void Replica::HandlePeerMessage(Time now, store::ReplicaId sender, Bytes message) {
+bool Replica::HandlePeerMessage(Time now, store::ReplicaId sender, Bytes message) {
   const std::optional<Message> parsed = ParseMessage(message);
-  if (!parsed) return context_.counters.Add(Counter::kInvalidMessage);
+  if (!parsed) {
+    context_.counters.Add(Counter::kInvalidMessage);
+    return false;
+  }
   std::visit([&](const auto& body) { this->Handle(now, sender, body); }, *parsed);
+  return std::holds_alternative<Segment>(*parsed) || std::holds_alternative<Ack>(*parsed) ||
+         std::holds_alternative<CommitNotice>(*parsed);
 }
 
 void Replica::Handle(Time now, store::ReplicaId sender, const Offer& offer) {
@@ -143,6 +148,10 @@ Time Replica::Poll(Time now) {
     deadline = std::min(deadline, idle_since_ + context_.settings.relay_period);
   }
   return std::max(deadline, now);
+}
+
+Time Replica::FlushLog(Time now) {
+  return owner_ ? owner_->FlushLog(now) : follower_->FlushLog(now);
 }
 
 Disposition Replica::GetDisposition(Time now) const {

@@ -52,8 +52,9 @@ class Replica {
   // state has the table of the previous process if that had one.
   void Resume(const Resumption& resumption);
 
-  // `sender` is the authenticated peer of the link. `message` is not a WitnessQuery.
-  void HandlePeerMessage(Time now, store::ReplicaId sender, Bytes message);
+  // `sender` is the authenticated peer of the link. `message` is not a WitnessQuery. Returns
+  // whether it is one of the log's, which only FlushLog() needs to follow at once.
+  bool HandlePeerMessage(Time now, store::ReplicaId sender, Bytes message);
 
   // The fabric has sent this worker a packet or message for the slice, or a router's copy of one.
   void HandleFabricInput(Time now, bool is_copy) {
@@ -66,9 +67,12 @@ class Replica {
   // Must be called whenever Environment::GetClusterState() has changed.
   void HandleClusterChange(Time now);
 
-  // Must be called in every iteration of the worker, after the state has appended its records and
-  // before the links are flushed. Returns the time of the next call if no input arrives.
+  // Must follow all input, and precede the flush of the links. Returns the time of the next call if
+  // no input arrives.
   Time Poll(Time now);
+  // The part of Poll() that sends records and acks. If the only input was that of the log, the rest
+  // may follow a millisecond later. Returns a time by which Poll() is due.
+  Time FlushLog(Time now);
 
   Disposition GetDisposition(Time now) const;
   // Whether the state may emit packets. Also true while a handoff commits the last records.
