@@ -141,6 +141,11 @@ void MeasureFirstPackets(const ObservedRun& run, const std::vector<bool>& is_eli
     if (!is_eligible[index++]) continue;
     delays_by_second[flow.start / 1s].push_back(GetFirstPacketDelayUs(flow));
     verdict.GetTimelinePoint(flow.start).lost_first_packet_count += flow.has_lost_first_packet;
+    if (flow.IsAdmitted() && !flow.has_lost_first_packet &&
+        run.GetMeasureInterval().Contains(flow.start)) {
+      verdict.RaiseMaximum(Metric::kFirstPacketWaitMs, ToMilliseconds(flow.admit - flow.start),
+                           [&] { return run.DescribeFlow(flow); });
+    }
     const bool is_stranded = flow.has_lost_first_packet && run.IsInFlightAtFault(flow, flow.start);
     if (!run.IsSteady(flow.start) || is_stranded) continue;
     steady_delays.push_back(GetFirstPacketDelayUs(flow));
@@ -172,7 +177,7 @@ void MeasureFirstPackets(const ObservedRun& run, const std::vector<bool>& is_eli
 
 void CheckAdmission(const ObservedRun& run, Verdict& verdict) {
   verdict.InitializeMetrics({Metric::kUnexcusedConnectFailureCount, Metric::kAdmissionRecoveryS,
-                             Metric::kSteadyFirstPacketLossFraction,
+                             Metric::kFirstPacketWaitMs, Metric::kSteadyFirstPacketLossFraction,
                              Metric::kSteadyPacketLossFraction, Metric::kLostPacketCount,
                              Metric::kStrandedPacketCount});
   const std::vector<bool> is_eligible = FindEligibleFlows(run);

@@ -37,6 +37,7 @@ std::string_view GetName(Metric metric) {
       "unexcused_connect_failure_count",
       "connect_success_fraction_per_s",
       "admission_recovery_s",
+      "first_packet_wait_ms",
       "steady_first_packet_loss_fraction",
       "steady_packet_loss_fraction",
       "steady_first_packet_p50_ms",

@@ -37,6 +37,7 @@ enum class Metric : uint8_t {
   kUnexcusedConnectFailureCount,
   kConnectSuccessFractionPerS,
   kAdmissionRecoveryS,
+  kFirstPacketWaitMs,
   kSteadyFirstPacketLossFraction,
   kSteadyPacketLossFraction,
   kSteadyFirstPacketP50Ms,
