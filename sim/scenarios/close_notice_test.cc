@@ -204,6 +204,25 @@ TEST(CloseNoticeTest, SynThatExceedsTheMaximumAgeWhileItWaitsOpensNoSession) {
   EXPECT_EQ(sim.cluster().GetCounter(kAllShards, "shard.session_created"), 0);
 }
 
+TEST(CloseNoticeTest, DeleteLeavesWithTheNextCreateOfAnySliceOrWithinTheDeferral) {
+  for (const bool has_create : {false, true}) {
+    OwnershipScenario sim({.slices_per_shard = 2});
+    sim.traffic().ResetFlow(sim.ConnectFlow(sim.MakeFlowSpec()), Side::kVm);
+    const FlowSpec other_slice = sim.PlaceOnSlice({sim.GetVm()}, SliceId{1});
+    const auto get_count = [&](std::string name) {
+      return sim.cluster().GetCounter(kShardA, name);
+    };
+    ASSERT_TRUE(sim.RunUntil([&] { return get_count("shard.session_ended_by_host") == 1; },
+                             kClosedTimeout + 1s, 100us));
+    const auto is_deleted = [&] { return sim.cluster().ListSessions(kShardB, sim.kSlice).empty(); };
+    if (has_create) sim.traffic().OpenFlow(other_slice);
+    EXPECT_EQ(sim.RunUntil(is_deleted, replication::kMaxDeferral / 2, 100us), has_create);
+    EXPECT_TRUE(sim.RunUntil(is_deleted, replication::kMaxDeferral, 100us));
+    sim.RunFor(10ms);
+    EXPECT_EQ(get_count("shard.log_retransmission"), 0);
+  }
+}
+
 TEST(CloseNoticeTest, LateNoticeEndsNoLaterConnectionOrQuery) {
   for (const Protocol protocol : {Protocol::kTcp, Protocol::kUdp}) {
     for (const bool has_crash : {false, true}) {

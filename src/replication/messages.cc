@@ -21,8 +21,8 @@ auto TieFields(Offer& offer) {
   return std::tie(offer.stream, offer.follower_incarnation, offer.is_continuation, offer.record);
 }
 auto TieFields(Segment& segment) {
-  return std::tie(segment.stream, segment.sequence, segment.transmission, segment.echoed_time,
-                  segment.items);
+  return std::tie(segment.is_deferrable, segment.stream, segment.sequence, segment.transmission,
+                  segment.echoed_time, segment.items);
 }
 auto TieFields(Ack& ack) {
   return std::tie(ack.stream, ack.offered_generation, ack.next_sequence, ack.buffered_mask,
@@ -170,6 +170,10 @@ std::optional<Message> ParseMessage(Bytes bytes) {
   std::optional<Message> message = MakeAlternative<Message>(bytes[sizeof(SliceId)]);
   if (message && !std::visit(read_body, *message)) message.reset();
   return message;
+}
+
+bool IsDeferrable(Bytes message) {
+  return message[sizeof(SliceId)] == Message(Segment{}).index() && message[kHeaderSize] != 0;
 }
 
 std::optional<WitnessQuery> ParseWitnessQuery(Bytes bytes) {

@@ -39,6 +39,7 @@ struct Segment {
   // The stream up to here has every record appended before the ack with this `send_time` was sent.
   Time echoed_time = Time::min();
   Bytes items;
+  bool is_deferrable = false;  // See IsDeferrable().
 };
 
 // Follower to owner.
@@ -118,6 +119,11 @@ void SendMessage(Context& context, SliceId slice, ShardId shard, const Message& 
 std::optional<Message> ParseMessage(Bytes bytes);
 // Returns nothing for any other message. The worker answers a query without a Replica.
 std::optional<WitnessQuery> ParseWitnessQuery(Bytes bytes);
+
+// Whether no packet waits for `message`, so that it can leave with the worker's next message to the
+// same peer, of any slice, up to kMaxDeferral later.
+bool IsDeferrable(Bytes message);
+inline constexpr Duration kMaxDeferral = 2ms;
 
 // The slice whose Replica takes `message`, or nothing if it is truncated.
 std::optional<SliceId> ParseSliceId(Bytes message);

@@ -85,7 +85,7 @@ void OutgoingStream::StartSnapshot() {
 }
 
 Time OutgoingStream::Flush(Time now, const store::SliceRecord& record, LogIndex last_index,
-                           bool is_urgent) {
+                           Urgency urgency) {
   if (IsBroken()) return kNever;
   Time deadline = kNever;
   if (acked_generation_ < record.generation) {
@@ -96,7 +96,7 @@ Time OutgoingStream::Flush(Time now, const store::SliceRecord& record, LogIndex 
     deadline = offer_timer_.deadline();
   }
   if (phase_ == Phase::kOffering) return deadline;
-  const SnapshotLimits& limits = is_urgent ? kUrgentLimits : kPacedLimits;
+  const SnapshotLimits& limits = urgency.is_snapshot_urgent ? kUrgentLimits : kPacedLimits;
   if (now >= next_chunk_time_) QueueSnapshotChunks(now, last_index, limits);
   if (phase_ == Phase::kLog) {
     if (now >= keepalive_time_) {
@@ -106,7 +106,7 @@ Time OutgoingStream::Flush(Time now, const store::SliceRecord& record, LogIndex 
     }
     deadline = std::min(deadline, keepalive_time_);
   }
-  deadline = std::min(deadline, sender_.Flush(now));
+  deadline = std::min(deadline, sender_.Flush(now, urgency.is_log_deferrable && GetProgress()));
   return CanQueueSnapshotChunk(limits) ? std::min(deadline, next_chunk_time_) : deadline;
 }
 

@@ -24,6 +24,11 @@ struct SnapshotLimits {
 // The owner's end of a stream: an offer, then a snapshot interleaved with the log, then the log.
 class OutgoingStream {
  public:
+  struct Urgency {
+    bool is_snapshot_urgent = false;  // Otherwise it is paced.
+    bool is_log_deferrable = false;
+  };
+
   // A continuation has no snapshot, and must be opened while the log is empty.
   OutgoingStream(Time now, Context& context, ReplicatedState& state, SliceId slice,
                  store::ReplicaId follower, StreamId id, bool is_continuation);
@@ -38,8 +43,8 @@ class OutgoingStream {
   void HandleReject() { phase_ = Phase::kBroken; }
 
   // Advances the snapshot by a bounded amount and sends. `last_index` is the end of the log.
-  // Unless `is_urgent`, the snapshot is paced. Returns the time of the next call.
-  Time Flush(Time now, const store::SliceRecord& record, LogIndex last_index, bool is_urgent);
+  // Returns the time of the next call.
+  Time Flush(Time now, const store::SliceRecord& record, LogIndex last_index, Urgency urgency);
 
   // Follows each Flush(). Tells the follower of new commits at once, and renews its lease with each
   // keepalive. `lease` is 0 unless the record names the follower as the buddy.

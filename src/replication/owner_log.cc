@@ -38,11 +38,19 @@ OwnerLog::OwnerLog(Time now, Context& context, ReplicatedState& state,
 LogIndex OwnerLog::Append(Bytes record) {
   SHARDNAT_CHECK(!record.empty() && record.size() <= kMaxRecordSize);
   state_.SaveRecord(record);
+  has_urgent_entry_ |= !is_deferring_;
   return AppendEntry(record);
 }
 
 LogIndex OwnerLog::AppendBarrier() {
+  has_urgent_entry_ |= !is_deferring_;
   return last_index_ > flushed_index_ ? last_index_ : AppendEntry({});
+}
+
+void OwnerLog::AppendDeferrable(absl::FunctionRef<void()> append) {
+  const bool was_deferring = std::exchange(is_deferring_, true);
+  append();
+  is_deferring_ = was_deferring;
 }
 
 // The window adds what was committed recently. So it doubles with each round trip, and stays so
@@ -149,7 +157,9 @@ bool OwnerLog::AdvanceCommitIndex() {
 }
 
 Time OwnerLog::Flush(Time now, Duration buddy_lease) {
-  if (std::exchange(flushed_index_, last_index_) != last_index_) last_append_time_ = now;
+  const bool has_new_entry = std::exchange(flushed_index_, last_index_) != last_index_;
+  if (has_new_entry) last_append_time_ = now;
+  const bool is_deferrable = !std::exchange(has_urgent_entry_, false) && has_new_entry;
   SampleCommitIndex(now);
   Time deadline = kNever;
   if (buddy_ && buddy_->IsBroken()) {
@@ -160,8 +170,9 @@ Time OwnerLog::Flush(Time now, Duration buddy_lease) {
   RefreshBuddyState(now);
   for (OutgoingStream* stream : {buddy_.get(), learner_.get()}) {
     if (stream == nullptr) continue;
-    deadline =
-        std::min(deadline, stream->Flush(now, record_, last_index_, /*is_urgent=*/!has_buddy_));
+    deadline = std::min(deadline, stream->Flush(now, record_, last_index_,
+                                                {.is_snapshot_urgent = !has_buddy_,
+                                                 .is_log_deferrable = is_deferrable}));
     const bool gets_lease = stream == buddy_.get() && !pending_replacement_;
     stream->AnnounceCommit(commit_index_, gets_lease ? buddy_lease : 0s);
   }

@@ -19,6 +19,7 @@ class OwnerLog final : public Log {
 
   LogIndex Append(Bytes record) override;
   LogIndex AppendBarrier() override;
+  void AppendDeferrable(absl::FunctionRef<void()> append) override;
   LogIndex GetCommitIndex() const override { return commit_index_; }
   bool HasBuddy() const override { return has_buddy_ && !is_closing_; }
   bool HasTableRoom() const override;
@@ -106,7 +107,9 @@ class OwnerLog final : public Log {
   std::unique_ptr<OutgoingStream> learner_;
   uint32_t stream_count_ = 0;
   LogIndex last_index_ = 0;
-  LogIndex flushed_index_ = 0;  // No later entry has been sent.
+  LogIndex flushed_index_ = 0;     // No later entry has been sent.
+  bool is_deferring_ = false;      // Within AppendDeferrable().
+  bool has_urgent_entry_ = false;  // Since the last Flush().
   LogIndex commit_index_ = 0;
   std::vector<LogIndex> deferred_batch_ends_;
   Time confirmation_time_ = Time::min();

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <memory>
 
+#include "absl/functional/function_ref.h"
 #include "absl/status/status.h"
 #include "base/bytes.h"
 #include "base/ids.h"
@@ -43,6 +44,9 @@ class Log {
   // commit proves that no later owner had acted at the time of the call. The calls of one poll
   // iteration share one log entry.
   virtual LogIndex AppendBarrier() = 0;
+
+  // The records and barriers that `append` adds may wait 2 ms for a datagram that leaves anyway.
+  virtual void AppendDeferrable(absl::FunctionRef<void()> append) { append(); }
 
   // Every replica that the slice record names, or may come to name, holds the log up to this index.
   virtual LogIndex GetCommitIndex() const = 0;

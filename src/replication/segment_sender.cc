@@ -58,7 +58,7 @@ void SegmentSender::RemoveAckedEntry(Time now) {
     uncommitted_marks_.push_back({*entry.index, first_sequence_ + 1});
   }
   last_ack_delay_ = now - entry.first_send_time;
-  if (!entry.is_retransmitted && !entry.is_buffered) {
+  if (!entry.is_deferrable && !entry.is_retransmitted && !entry.is_buffered) {
     const Duration sample = now - entry.first_send_time;
     min_round_trip_time_ = std::min(sample, min_round_trip_time_.value_or(sample));
     round_trip_time_ += (sample - round_trip_time_) / kRoundTripSmoothingDivisor;
@@ -91,7 +91,7 @@ void SegmentSender::SendCommitNotice(Duration lease) {
                            follower_time_, lease});
 }
 
-Time SegmentSender::Flush(Time now) {
+Time SegmentSender::Flush(Time now, bool is_deferrable) {
   // Fast retransmission: a segment is lost if one that was transmitted later has arrived.
   for (size_t offset = 0; offset < sent_count_; ++offset) {
     const Entry& entry = queue_[offset];
@@ -99,16 +99,22 @@ Time SegmentSender::Flush(Time now) {
   }
   if (sent_count_ == 0) {
     timer_.Restart(now, timer_.timeout());
-  } else if (timer_.ConsumeExpiry(now)) {
+  } else if (now >= GetRetransmissionTime() && timer_.ConsumeExpiry(now)) {
     Retransmit(0);
   }
   while (sent_count_ < std::min(queue_.size(), kWindowSegmentCount)) {
     Entry& entry = queue_[sent_count_];
     entry.first_send_time = now;
+    entry.is_deferrable = is_deferrable;
     if (sent_count_ + 1 == queue_.size()) entry.echoed_time = follower_time_;
     Transmit(sent_count_++);
   }
-  return sent_count_ > 0 ? timer_.deadline() : kNever;
+  return sent_count_ > 0 ? GetRetransmissionTime() : kNever;
+}
+
+Time SegmentSender::GetRetransmissionTime() const {
+  const Entry& oldest = queue_.front();
+  return timer_.deadline() + (oldest.is_deferrable && !oldest.is_retransmitted ? kMaxDeferral : 0s);
 }
 
 void SegmentSender::Transmit(size_t offset) {
@@ -116,7 +122,7 @@ void SegmentSender::Transmit(size_t offset) {
   entry.transmission = ++last_transmission_;
   SendMessage(context_, slice_, shard_,
               Segment{stream_, first_sequence_ + offset, entry.transmission, entry.echoed_time,
-                      entry.items});
+                      entry.items, entry.is_deferrable && !entry.is_retransmitted});
 }
 
 void SegmentSender::Retransmit(size_t offset) {

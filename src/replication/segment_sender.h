@@ -32,7 +32,7 @@ class SegmentSender {
   bool HandleAck(Time now, const Ack& ack);
 
   // Sends what is new or lost. Returns the time of the next retransmission.
-  Time Flush(Time now);
+  Time Flush(Time now, bool is_deferrable);
 
   // Raises the committed sequence to what `commit_index` covers. Returns whether it rose.
   bool AdvanceCommittedSequence(LogIndex commit_index);
@@ -63,7 +63,8 @@ class SegmentSender {
     std::optional<LogIndex> index;
     Time first_send_time;
     Time echoed_time = Time::min();
-    uint64_t transmission = 0;  // The latest.
+    uint64_t transmission = 0;   // The latest.
+    bool is_deferrable = false;  // Its first transmission may be up to kMaxDeferral late.
     bool is_retransmitted = false;
     bool is_buffered = false;  // The follower has it, but lacks an earlier one.
   };
@@ -74,6 +75,7 @@ class SegmentSender {
   };
 
   Entry& GetUnsentEntry(size_t required_size);
+  Time GetRetransmissionTime() const;  // A segment is unacked.
   void Transmit(size_t offset);
   void Retransmit(size_t offset);
   void RemoveAckedEntry(Time now);

@@ -1,5 +1,6 @@
 #include "shard/worker_context.h"
 
+#include "replication/messages.h"
 #include "wire/records.h"
 
 namespace shardnat::shard {
@@ -44,7 +45,11 @@ wire::Link* WorkerContext::UsePeerLink(SliceId slice, ShardId shard) {
 }
 
 void WorkerContext::SendToPeer(SliceId slice, ShardId shard, Bytes message) {
-  if (wire::Link* link = UsePeerLink(slice, shard)) {
+  wire::Link* link = UsePeerLink(slice, shard);
+  if (link == nullptr) return;
+  if (replication::IsDeferrable(message)) {
+    link->DeferMessage(wire::FrameType::kReplication, message, replication::kMaxDeferral);
+  } else {
     link->SendMessage(wire::FrameType::kReplication, message);
   }
 }

@@ -43,11 +43,18 @@ bool CloseNotices::HandleMessage(Time now, Bytes message, LookupStarter start_lo
   }
   context_.output.AdoptVmLocation(*sender);  // The buddy may have relayed the message.
 
-  const VmId vm = sender->attachment.vm;
+  // No packet waits for the end of a session.
+  log_.AppendDeferrable([&] { StartNotices(now, *sender, notices, start_lookup); });
+  return true;
+}
+
+void CloseNotices::StartNotices(Time now, const tunnel::AttachmentMessage& sender,
+                                std::span<const CloseNotice> notices, LookupStarter start_lookup) {
+  const VmId vm = sender.attachment.vm;
   // The location has this message's send time, which shows that the flows' SYNs are stale.
   if (CanApplyNotice()) LogVmLocation(context_.output, vm, log_);
   for (const CloseNotice& notice : notices) {
-    const packet::FlowKey flow = GetFlow(*sender, notice);
+    const packet::FlowKey flow = GetFlow(sender, notice);
     nat::Session* session = table_.sessions().FindByFlow(flow);
     if (session != nullptr || packet::IsSpecialPurposeAddress(flow.remote.address)) {
       ApplyNotice(now, vm, notice, session);
@@ -63,7 +70,6 @@ bool CloseNotices::HandleMessage(Time now, Bytes message, LookupStarter start_lo
          .history = {.first_arrival_time = now, .arrival_time = now}}};
     start_lookup(packet);
   }
-  return true;
 }
 
 void CloseNotices::ApplyNotice(Time now, VmId vm, const CloseNotice& notice,

@@ -43,6 +43,8 @@ class CloseNotices {
     size_t notice_count = 0;
   };
 
+  void StartNotices(Time now, const tunnel::AttachmentMessage& sender,
+                    std::span<const tunnel::CloseNotice> notices, LookupStarter start_lookup);
   bool CanApplyNotice() const {
     return log_.HasBuddy() && unacked_notices_.size() < kMaxUnackedCloseNoticeCount;
   }

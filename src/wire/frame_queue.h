@@ -19,6 +19,7 @@ class FrameQueue {
 
   // The frame must fit in a datagram.
   void AppendFrame(FrameType type, Bytes body);
+  bool HasFullDatagram() const { return frames_sizes_.size() > 1; }
   // Empties the queue into `trains`, which are valid until the next call of any method. An empty
   // queue yields one datagram without frames.
   void TakeTrains(Endpoint destination, SocketIndex socket, Sealer seal,

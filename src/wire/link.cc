@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <array>
 #include <utility>
 
@@ -28,13 +29,28 @@ Link::Link(LinkContext& context, PeerId peer, Endpoint endpoint, uint64_t nonce)
                       [this](Bytes message) { SendMessage(FrameType::kState, message); }),
       last_requested_time_(context.now) {}
 
-void Link::SendMessage(FrameType type, Bytes body) {
-  if (!session_.HasPeer()) return context_.drops.Add(LinkDrop::kLinkNotEstablished);
+bool Link::QueueFrame(FrameType type, Bytes body) {
+  if (!session_.HasPeer()) {
+    context_.drops.Add(LinkDrop::kLinkNotEstablished);
+    return false;
+  }
   if (body.size() > GetMaxBodySize(context_.settings.underlay_mtu)) {
-    return context_.drops.Add(LinkDrop::kOversizeFrame);
+    context_.drops.Add(LinkDrop::kOversizeFrame);
+    return false;
   }
   frame_queue_.AppendFrame(type, body);
-  QueueHeartbeat();
+  return true;
+}
+
+void Link::SendMessage(FrameType type, Bytes body) {
+  if (QueueFrame(type, body)) QueueHeartbeat();
+}
+
+void Link::DeferMessage(FrameType type, Bytes body, Duration max_delay) {
+  if (!QueueFrame(type, body)) return;
+  if (frame_queue_.HasFullDatagram()) return QueueHeartbeat();
+  if (flush_deadline_ == kNever) context_.links_with_deferred_frames.push_back(this);
+  flush_deadline_ = std::min(flush_deadline_, context_.now + max_delay);
 }
 
 void Link::PublishState(Bytes state) {
@@ -47,6 +63,9 @@ void Link::QueueHeartbeat() {
 
 void Link::Flush(std::vector<DatagramTrain>& trains) {
   needs_flush_ = false;
+  if (std::exchange(flush_deadline_, kNever) != kNever) {
+    std::erase(context_.links_with_deferred_frames, this);
+  }
   const LinkKey& key = context_.keys.SelectKey(peer_key_);
   const auto seal = [&](MutableBytes datagram, size_t frames_size) {
     SealDatagram(key, session_.MakeHeader(context_.now), datagram, frames_size);

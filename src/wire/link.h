@@ -48,6 +48,7 @@ struct LinkContext {
   Counters<LinkCounter> counters{};
   Counters<LinkDrop> drops{};
   std::vector<Link*> links_to_flush{};
+  std::vector<Link*> links_with_deferred_frames{};
 };
 
 // An authenticated, unreliable channel to one peer. Frames may be lost or reordered, but a link
@@ -77,6 +78,9 @@ class Link {
   // Queues a frame until LinkSet::Flush(), also on a link that is down. The frame is dropped and
   // counted if no handshake has completed or `body` exceeds GetMaxBodySize().
   void SendMessage(FrameType type, Bytes body);
+  // The same, but the frame waits for the link's next other frame, or a full datagram, for up to
+  // `max_delay`.
+  void DeferMessage(FrameType type, Bytes body, Duration max_delay);
 
   // Replaces the value that this end publishes. The peer eventually receives the latest value,
   // whole, also after its own restart. Does nothing if the value is unchanged.
@@ -97,6 +101,8 @@ class Link {
   void QueueHeartbeat();
   void Flush(std::vector<DatagramTrain>& trains);
 
+  // Returns false if the frame is dropped.
+  bool QueueFrame(FrameType type, Bytes body);
   void AdoptPeer(Endpoint source, const LinkKey& key, const LinkHeader& header);
   void DeliverFrames(Bytes frames);
   void SendEmptyDatagram(Endpoint destination, const LinkKey& key, const SessionHeader& session);
@@ -126,6 +132,8 @@ class Link {
   bool is_requested_ = false;
   Time last_requested_time_;  // By either end.
   bool needs_flush_ = false;
+  Time flush_deadline_ =
+      kNever;  // Unless it is kNever, the link is in `links_with_deferred_frames`.
   bool is_up_ = false;
   bool is_degraded_ = false;
   bool has_failed_ = false;  // Whether the link has ever been degraded or gone down.

@@ -85,6 +85,7 @@ void LinkSet::RunTimers(Time now, InputState input_state) {
     if (link.IsExpired()) {
       link.ForgetPeer();
       std::erase(context_.links_to_flush, &link);
+      std::erase(context_.links_with_deferred_frames, &link);
       entry = links_.erase(entry);
     } else {
       ++entry;
@@ -95,11 +96,17 @@ void LinkSet::RunTimers(Time now, InputState input_state) {
 Time LinkSet::Flush(Time now) {
   AdvanceTime(now);
   trains_.clear();
+  for (Link* link : context_.links_with_deferred_frames) {
+    if (link->flush_deadline_ <= now) link->QueueHeartbeat();
+  }
   for (Link* link : context_.links_to_flush) link->Flush(trains_);
   context_.links_to_flush.clear();
   if (!trains_.empty()) context_.sender.Send(trains_);
 
-  const Time deadline = std::max(now, next_timer_time_);
+  Time deadline = std::max(now, next_timer_time_);
+  for (const Link* link : context_.links_with_deferred_frames) {
+    deadline = std::min(deadline, link->flush_deadline_);
+  }
   context_.monitor.SetDeadline(deadline);
   return deadline;
 }
