@@ -73,9 +73,9 @@ void Administrator::SetTenantSettings(TenantId tenant, const store::TenantSettin
   store_.ExecuteTransaction(store::PlanTenantSettings(*store_.state(), tenant, settings));
 }
 
-absl::Status Administrator::ExecutePlan(std::string_view command, Node shard,
+absl::Status Administrator::ExecutePlan(std::string_view command, const std::string& subject,
                                         const absl::StatusOr<store::Transaction>& plan) {
-  world_.WriteTrace(TraceLevel::kEvents, "operator: {} {}: {}", command, ToString(shard),
+  world_.WriteTrace(TraceLevel::kEvents, "operator: {} {}: {}", command, subject,
                     plan.status().ToString());
   if (plan.ok()) {
     SHARDNAT_CHECK(store_.ExecuteTransaction(*plan).outcome == store::Outcome::kApplied);

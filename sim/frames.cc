@@ -30,7 +30,8 @@ FrameType ClassifyLinkFrame(wire::FrameType type) {
       return FrameType::kActivity;
     case wire::FrameType::kState:
       return FrameType::kState;
-
+    case wire::FrameType::kTenantRecords:
+      return FrameType::kTenantRecords;
     default:
       return FrameType::kOther;
   }
@@ -80,7 +81,7 @@ Frame ParseTunnelDatagram(tunnel::Type type, Bytes datagram) {
 std::string FormatFrame(const Frame& frame) {
   constexpr auto kNames = std::to_array<std::string_view>(
       {"outbound", "lookup", "inbound", "delivery", "redirect", "slice message", "map request",
-       "map", "replication", "store relay", "activity", "state", "control"});
+       "map", "replication", "store relay", "activity", "state", "tenant records", "control"});
   static_assert(kNames.size() == ToNumber(FrameType::kOther) + 1);
   const std::string_view name = kNames[ToNumber(frame.type)];
   if (HasPacket(frame.type)) {

@@ -25,6 +25,7 @@ enum class FrameType : uint8_t {
   kStoreRelay,
   kActivity,
   kState,
+  kTenantRecords,
   kOther,
 };
 

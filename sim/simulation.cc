@@ -18,6 +18,7 @@ Simulation::Simulation(const Options& options)
       store_(*this, network_, options.store_timeout,
              [this] {
                replica_checker_.ObserveStore(*store_.state());
+               address_checker_.ObserveStore(*store_.state());
                stranded_packets_.ObserveStore(*store_.state());
              }),
       cluster_(*this, network_, store_, options,
@@ -31,7 +32,10 @@ Simulation::Simulation(const Options& options)
   network_.SetArrivalObserver(
       std::bind_front(&TransitChecker::RecordDatagram, &cluster_.transit_checker()));
   network_.SetSendObserver(std::bind_front(&StrandedPackets::RecordDatagram, &stranded_packets_));
-  traffic_.SetAdmissionHandler([this](const Flow& flow) { replica_checker_.CheckFlow(flow); });
+  traffic_.SetAdmissionHandler([this](const Flow& flow) {
+    replica_checker_.CheckFlow(flow);
+    address_checker_.CheckAdmission(flow);
+  });
   for (int index = 0; index < options.router_count; ++index) {
     cluster_.StartNode(Node::Router(index));
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "sim/address_checker.h"
 #include "sim/administrator.h"
 #include "sim/cluster.h"
 #include "sim/replica_checker.h"
@@ -22,6 +23,7 @@ class Simulation : public World {
   Administrator& administrator() { return administrator_; }
   Traffic& traffic() { return traffic_; }
   SafetyChecker& safety_checker() { return safety_checker_; }
+  const AddressChecker& address_checker() const { return address_checker_; }
   ReplicaChecker& replica_checker() { return replica_checker_; }
 
   // The initial VM of `tenant` (from 1) on `host` (from 0). Tenants share inside addresses.
@@ -56,6 +58,7 @@ class Simulation : public World {
   SafetyChecker safety_checker_;
   Traffic traffic_;
   ReplicaChecker replica_checker_;
+  AddressChecker address_checker_{*this, cluster_, traffic_};
   StrandedPackets stranded_packets_{*this, network_, cluster_, traffic_};
   std::vector<Vm> initial_vms_;
 };

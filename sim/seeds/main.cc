@@ -53,7 +53,7 @@ int RunSeeds(const Arguments& arguments) {
   };
   os::RunInParallel(arguments.seed_count, run_seed, arguments.job_count).IgnoreError();
 
-  const CounterMap rare_paths = SelectRarePaths(counters);
+  const CounterMap rare_paths = SelectRarePaths(counters, arguments.first_seed);
   for (const auto& [name, value] : arguments.prints_all_counters ? counters : rare_paths) {
     if (value > 0) fmt::print("{:>14} {}\n", value, name);
   }

@@ -9,6 +9,9 @@ namespace shardnat::sim {
 inline constexpr TenantId kCappedTenant{1};
 inline constexpr TenantId kUnlimitedTenant{2};
 
+// The seeds from this one on also add, allocate, release and drain addresses.
+inline constexpr uint64_t kFirstAddressSeed = 1'000'000'000;
+
 // The part of a seed's run that is drawn before it starts.
 struct SeedPlan {
   Options options;
@@ -23,6 +26,7 @@ struct SeedPlan {
   // Whether TCP's idle timeout is short, and the run ends by waiting for every session to expire.
   bool expires_all_sessions = false;
   std::optional<uint64_t> session_cap;  // Of kCappedTenant.
+  bool changes_addresses = false;
   int fault_count = 0;
   Duration mean_flow_interval{};
 };

@@ -3,6 +3,7 @@
 #include "sim/dead_sessions.h"
 #include "sim/delivery_checker.h"
 #include "sim/draw.h"
+#include "sim/seeds/address_operator.h"
 #include "sim/seeds/fault_injector.h"
 #include "sim/seeds/lasting_faults.h"
 #include "sim/seeds/random_operator.h"
@@ -39,24 +40,29 @@ class SeedRun {
   SeedResult Run() {
     ExcuseExpectedRefusals();
     ScheduleInvariantChecks();
+    if (plan_.changes_addresses) address_operator_.emplace(simulation_);
     simulation_.RunFor(DrawDuration(random_, 0s, 500ms));
     for (int index = 0; index < plan_.fault_count && IsPassing(); ++index) {
       operator_.MakeChanges();
+      if (address_operator_) address_operator_->MakeChanges();
       workload_.OpenBurst();
       simulation_.RunFor(DrawDuration(random_, 0s, 2ms));
       plan_.has_single_faults ? RunSingleFault() : StartOverlappingFault();
     }
     operator_.MakeChanges();
+    if (address_operator_) address_operator_->MakeChanges();
     simulation_.RunFor(DrawDuration(random_, 0s, 1500ms));
     if (IsPassing()) HealCluster();
     if (IsPassing()) AuditFlows(Side::kServer);
     if (IsPassing()) AuditFlows(Side::kVm);
     if (plan_.has_single_faults) {
+      if (address_operator_) ExcuseRefusedSuccessors();
       deliveries_.CheckDeliveries();
       operator_.CheckDrainsTookNoFlows(kMapPropagationDelay, last_outage_end_);
     }
     if (IsPassing()) ExpectDeadSessionsToEnd(simulation_, kMaxDeadSessionLifetime);
     if (IsPassing() && plan_.expires_all_sessions) ExpireAllSessions();
+    if (IsPassing() && address_operator_) FinishAddressChanges();
     if (IsPassing()) CheckAdmission();
     for (const PacketId id : simulation_.cluster().transit_checker().duplicated_ids()) {
       const SentPacket& packet = simulation_.traffic().packets().at(id);
@@ -81,6 +87,14 @@ class SeedRun {
       deliveries_.AddExcuse({Scope::kFirstPackets});
     if (plan_.session_cap) {
       deliveries_.AddExcuse({.scope = Scope::kFirstPackets, .tenant = kCappedTenant});
+    }
+  }
+
+  void ExcuseRefusedSuccessors() {
+    if (last_outage_end_ == Time()) return;  // Without a fault, no replica was deposed.
+    for (const Flow& flow : simulation_.traffic().flows()) {
+      if (!simulation_.address_checker().MayFollowSharedSession(flow)) continue;
+      deliveries_.AddExcuse({.scope = Scope::kFirstPackets, .flow = &flow});
     }
   }
 
@@ -214,6 +228,19 @@ class SeedRun {
                    "every drain to finish");
   }
 
+  void FinishAddressChanges() {
+    const auto wait_until = [&](const std::function<bool()>& is_done) {
+      return simulation_.RunUntil(is_done, kRecoveryTimeout, kPollInterval);
+    };
+    if (plan_.expires_all_sessions) {
+      ExpectProgress(wait_until([&] { return address_operator_->AreAddressesEmpty(); }),
+                     "every release and drain of an address to finish");
+    }
+    address_operator_->RevertChanges();
+    ExpectProgress(wait_until([&] { return simulation_.address_checker().AreChangesCommitted(); }),
+                   "every slice to commit the changes of addresses");
+  }
+
   // Returns how many of `flow_count` new flows from one VM of `tenant` become established.
   size_t ConnectFlows(int tenant, size_t flow_count, size_t server_count) {
     std::vector<const Flow*> flows;
@@ -289,6 +316,7 @@ class SeedRun {
   Random random_;
   DeliveryChecker deliveries_;
   RandomOperator operator_;
+  std::optional<AddressOperator> address_operator_;
   FaultInjector injector_;
   Workload workload_;
   Time last_outage_end_;
@@ -306,35 +334,41 @@ SeedResult RunSeed(uint64_t seed, TraceLevel trace_level, std::ostream& trace_ou
   return SeedRun(plan).Run();
 }
 
-CounterMap SelectRarePaths(const CounterMap& counters) {
-  const std::vector<std::string> names = {"shard.takeover",
-                                          "shard.handoff",
-                                          "shard.slice_reset",
-                                          "shard.buddy_replacement",
-                                          "shard.lease_expiry",
-                                          "shard.unknown_outcome",
-                                          "shard.slice_record_repair",
-                                          "sim.store_replacements",
-                                          "shard.lookup_restarted",
-                                          "shard.lookup_repeated",
-                                          "shard.refused.buddy_unreachable",
-                                          "shard.refused.session_cap",
-                                          "shard.refused.ports_exhausted",
-                                          "shard.flow_referred",
-                                          "shard.referral_returned",
-                                          "shard.referral_recovered",
-                                          "sim.lost_flows",
-                                          "sim.reopenings",
-                                          "sim.port_reuses",
-                                          "sim.store_writes_after_timeout",
-                                          "sim.gateway_resets",
-                                          "sim.failures_after_store_cut",
-                                          "sim.lasting_link_cuts",
-                                          "sim.killed_processes",
-                                          "sim.packets_lost_at_failures",
-                                          "router.frames_replayed",
-                                          "router.next_hop_failures",
-                                          "shard.dropped.worker_queue_full"};
+CounterMap SelectRarePaths(const CounterMap& counters, uint64_t first_seed) {
+  std::vector<std::string> names = {"shard.takeover",
+                                    "shard.handoff",
+                                    "shard.slice_reset",
+                                    "shard.buddy_replacement",
+                                    "shard.lease_expiry",
+                                    "shard.unknown_outcome",
+                                    "shard.slice_record_repair",
+                                    "sim.store_replacements",
+                                    "shard.lookup_restarted",
+                                    "shard.lookup_repeated",
+                                    "shard.refused.buddy_unreachable",
+                                    "shard.refused.session_cap",
+                                    "shard.refused.ports_exhausted",
+                                    "shard.flow_referred",
+                                    "shard.referral_returned",
+                                    "shard.referral_recovered",
+                                    "sim.lost_flows",
+                                    "sim.reopenings",
+                                    "sim.port_reuses",
+                                    "sim.store_writes_after_timeout",
+                                    "sim.gateway_resets",
+                                    "sim.failures_after_store_cut",
+                                    "sim.lasting_link_cuts",
+                                    "sim.killed_processes",
+                                    "sim.packets_lost_at_failures",
+                                    "router.frames_replayed",
+                                    "router.next_hop_failures",
+                                    "shard.dropped.worker_queue_full"};
+  if (first_seed >= kFirstAddressSeed) {
+    names = {"shard.takeover",          "shard.slice_reset",
+             "shard.referral_returned", "shard.refused.dedicated_ports_exhausted",
+             "sim.dedicated_flows",     "sim.emptied_addresses",
+             "sim.address_reuses",      "sim.store_replacements"};
+  }
   CounterMap rare_paths;
   for (const std::string& name : names) {
     rare_paths[name] = counters.contains(name) ? counters.at(name) : 0;

@@ -19,6 +19,6 @@ SeedResult RunSeed(uint64_t seed, TraceLevel trace_level = TraceLevel::kNone,
                    std::ostream& trace_output = std::cout);
 
 // Returns the entries of `counters` for the rare paths that a set of seeds must reach.
-CounterMap SelectRarePaths(const CounterMap& counters);
+CounterMap SelectRarePaths(const CounterMap& counters, uint64_t first_seed);
 
 }  // namespace shardnat::sim

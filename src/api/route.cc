@@ -43,7 +43,8 @@ const std::vector<Route>& ListRoutes() {
   // Never destroyed, because a handler may still run when the process exits.
   static const auto* const routes = [] {
     auto* all = new std::vector<Route>();
-    for (const auto list : {ListVmRoutes, ListHostRoutes, ListTenantRoutes, ListSessionRoutes}) {
+    for (const auto list :
+         {ListVmRoutes, ListHostRoutes, ListTenantRoutes, ListAddressRoutes, ListSessionRoutes}) {
       std::ranges::move(list(), std::back_inserter(*all));
     }
     return all;

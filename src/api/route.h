@@ -91,6 +91,7 @@ inline Field MakeTenantFilter() {
 std::vector<Route> ListVmRoutes();
 std::vector<Route> ListHostRoutes();
 std::vector<Route> ListTenantRoutes();
+std::vector<Route> ListAddressRoutes();
 std::vector<Route> ListSessionRoutes();
 
 const std::vector<Route>& ListRoutes();

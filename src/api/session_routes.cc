@@ -2,6 +2,7 @@
 
 #include "api/backend.h"
 #include "api/paging.h"
+#include "operations/address_list.h"
 #include "operations/session_pages.h"
 #include "operations/whois.h"
 
@@ -34,12 +35,15 @@ absl::StatusOr<Reply> HandleListSessions(const Schema& session_schema, const Cal
 }
 
 absl::StatusOr<Reply> HandleWhois(const Schema& binding_schema, const Call& call) {
-  Endpoint endpoint;
-  RETURN_IF_ERROR(call.Parse("public", ParseEndpoint, endpoint));
-  operations::OperatorClient& client = call.backend.GetClient();
+  operations::WhoisSubject subject;
+  RETURN_IF_ERROR(call.Parse("public", operations::ParseWhoisSubject, subject));
+  const auto* address = std::get_if<Ipv4Address>(&subject);
+  if (address != nullptr) RETURN_IF_ERROR(CheckStoreIsComplete(call.state));
   const auto time = call.Find<std::string>("at");
-  ASSIGN_OR_RETURN(const json answer, time ? FindPastBinding(client, endpoint, *time)
-                                           : FindCurrentBinding(client, endpoint));
+  ASSIGN_OR_RETURN(const json answer,
+                   address != nullptr
+                       ? operations::FindAddressHolder(call.state, *address, time)
+                       : FindBinding(call.backend.GetClient(), std::get<Endpoint>(subject), time));
   const auto reasons = answer.at("reasons").get<std::vector<std::string>>();
   if (reasons.empty()) return Reply{SelectFields(binding_schema, answer)};
   return MakeError(absl::StatusCode::kUnavailable, "{}", fmt::join(reasons, "; "));
@@ -62,10 +66,13 @@ std::vector<Route> ListSessionRoutes() {
        {"idle_s", Type::kInteger, "Seconds since its last packet."},
        {"idle_timeout_s", Type::kNumber, "The value of idle_s at which it ends."}}};
   static const Schema kPage = MakePageSchema("sessions", kSession);
+  const Field subject = {"public", Type::kString,
+                         "The public ADDRESS:PORT, or a dedicated ADDRESS."};
   static const Schema kBinding = {
       "Binding",
-      {public_endpoint,
-       {"result", Type::kString, "bound, or unbound with the other fields null."},
+      {subject,
+       {"result", Type::kString,
+        "bound, released for an address, or unbound with the other fields null."},
        MakeTenantField("tenant", "The tenant's number.", kOptional),
        {"vm", Type::kInteger, "The VM's number.", kOptional},
        {"protocol", Type::kString, "tcp, udp or icmp.", kOptional},
@@ -93,7 +100,7 @@ std::vector<Route> ListSessionRoutes() {
        .name = "getBinding",
        .summary = "Show which tenant and VM use or used a public endpoint",
        .scope = "whois:read",
-       .parameters = {public_endpoint,
+       .parameters = {subject,
                       {"at", Type::kString,
                        "Search the flow logs for this time: RFC 3339 or Unix seconds.", kOptional}},
        .response = &kBinding,

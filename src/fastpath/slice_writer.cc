@@ -19,6 +19,10 @@ SliceEntry& GetUnusedEntry(const TableSet& tables, SliceId id) {
 SliceWriter::SliceWriter(const TableSet& tables, SliceId id, Ipv4Prefix prefix)
     : tables_(tables), id_(id), entry_(GetUnusedEntry(tables, id)) {
   entry_.has_writer = true;
+  AddPrefix(prefix);
+}
+
+void SliceWriter::AddPrefix(Ipv4Prefix prefix) {
   for (uint32_t offset = 0; offset < prefix.GetAddressCount(); ++offset) {
     AddAddress({prefix.base.value + offset});
   }

@@ -17,8 +17,9 @@ class SliceWriter {
   SliceWriter(const SliceWriter&) = delete;
   SliceWriter& operator=(const SliceWriter&) = delete;
 
-  // Both are idempotent. Of two slices with one address, that with the greater id gets its packets:
+  // All are idempotent. Of two slices with one address, that with the greater id gets its packets:
   // a removed slice can still have an entry when a later one gets the address.
+  void AddPrefix(Ipv4Prefix prefix);
   void AddAddress(Ipv4Address address);
   void RemoveAddress(Ipv4Address address);
 

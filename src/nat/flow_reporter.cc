@@ -16,7 +16,7 @@ FlowReporter::FlowReporter(const SessionStore& store, const SessionLifetimes& li
       lifetimes_(lifetimes),
       sink_(sink),
       next_active_report_time_(sink == nullptr ? kNever : now + kActiveReportInterval),
-      coverage_{prefix, now, kNever},
+      coverages_{{prefix, now, kNever}},
       next_coverage_report_time_(sink == nullptr ? kNever : now) {}
 
 void FlowReporter::ReportEvent(Time now, FlowEvent::Kind kind, const Session& session,
@@ -67,9 +67,11 @@ void FlowReporter::ReportSynchronized(Time now, Time confirmed_time, bool is_own
   ReportCommittedDeletions(now);
   if (now >= next_active_report_time_) ReportActiveSessions(now, is_owner);
   if (now < next_coverage_report_time_) return;
-  coverage_.synchronized_start = std::min(coverage_.synchronized_start, now);
-  coverage_.confirmed_time = confirmed_time;
-  sink_->ReportCoverage(now, coverage_);
+  for (Coverage& coverage : coverages_) {
+    coverage.synchronized_start = std::min(coverage.synchronized_start, now);
+    coverage.confirmed_time = confirmed_time;
+    sink_->ReportCoverage(now, coverage);
+  }
   next_coverage_report_time_ = now + kCoverageReportInterval;
 }
 

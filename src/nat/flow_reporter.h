@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <utility>
+#include <vector>
 
 #include "absl/container/flat_hash_map.h"
 #include "nat/flow_event.h"
@@ -20,6 +21,10 @@ class FlowReporter {
   FlowReporter(const SessionStore& store, const SessionLifetimes& lifetimes, FlowEventSink* sink,
                Ipv4Prefix prefix, Time now);
 
+  // Its coverage starts with the next ReportSynchronized().
+  void AddPrefix(Ipv4Prefix prefix) {
+    coverages_.push_back({prefix, coverages_.front().table_start, kNever});
+  }
   void ReportEvent(Time now, FlowEvent::Kind kind, const Session& session, bool is_owner,
                    EndReason end_reason = EndReason::kUnknown);
   // The record at `position` causes the following events. 0 stands for a committed record.
@@ -45,7 +50,7 @@ class FlowReporter {
   FlowEventSink* sink_;
   Time next_active_report_time_;
   SessionId next_active_report_id_ = 1;
-  Coverage coverage_;
+  std::vector<Coverage> coverages_;  // One for each prefix.
   Time next_coverage_report_time_;
 
   uint64_t applied_position_ = 0;

@@ -11,11 +11,12 @@ PortSpace::PortSpace(Ipv4Prefix prefix, const Settings& settings, Options option
       first_port_(settings.first_port),
       ports_per_address_(settings.last_port - settings.first_port + 1),
       options_(options) {
+  SHARDNAT_CHECK(prefix.length >= kMinSlicePrefixLength);
   AppendAddresses(prefix);
 }
 
 void PortSpace::AddPrefix(Ipv4Prefix prefix) {
-  SHARDNAT_CHECK(options_.can_grow);
+  SHARDNAT_CHECK(CanAdd(prefix));
   const AddedPrefix added{prefix, GetAddressCount()};
   AppendAddresses(prefix);
   added_prefixes_.insert(
@@ -23,8 +24,6 @@ void PortSpace::AddPrefix(Ipv4Prefix prefix) {
 }
 
 void PortSpace::AppendAddresses(Ipv4Prefix prefix) {
-  constexpr uint64_t kMaxAddressCount = uint64_t{1} << (32 - kMinSlicePrefixLength);
-  SHARDNAT_CHECK(addresses_.size() + prefix.GetAddressCount() <= kMaxAddressCount);
   for (uint32_t offset = 0; offset < prefix.GetAddressCount(); ++offset) {
     addresses_.push_back({prefix.base.value + offset});
   }

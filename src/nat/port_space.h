@@ -23,10 +23,14 @@ class PortSpace {
   PortSpace(Ipv4Prefix prefix, const Settings& settings) : PortSpace(prefix, settings, Options()) {}
   PortSpace(Ipv4Prefix prefix, const Settings& settings, Options options);
 
-  // `prefix` must have no address of the space.
+  bool CanAdd(Ipv4Prefix prefix) const {
+    return options_.can_grow && GetAddressCount() + prefix.GetAddressCount() <= kMaxAddressCount;
+  }
+  // Requires CanAdd(). `prefix` must have no address of the space.
   void AddPrefix(Ipv4Prefix prefix);
 
   const Options& options() const { return options_; }
+  const std::vector<Ipv4Address>& addresses() const { return addresses_; }
   Ipv4Prefix GetPrefix() const { return prefix_; }  // The first one.
   uint32_t GetAddressCount() const { return addresses_.size(); }
   uint32_t GetPortsPerAddress() const { return ports_per_address_; }
@@ -52,6 +56,8 @@ class PortSpace {
   }
 
  private:
+  static constexpr uint64_t kMaxAddressCount = uint64_t{1} << (32 - kMinSlicePrefixLength);
+
   struct AddedPrefix {
     Ipv4Prefix prefix;
     uint32_t first_index = 0;  // In `addresses_`.

@@ -60,14 +60,18 @@ void RecordApplier::PrefetchRecords(std::span<const Bytes> records) const {
   table_.PrefetchRemovals(removed_ids);
 }
 
-absl::Status RecordApplier::ValidatePublicEndpoint(Endpoint endpoint) const {
+absl::Status RecordApplier::AcceptPublicEndpoint(Endpoint endpoint) {
   if (table_.GetPortSpace().Contains(endpoint)) return absl::OkStatus();
+  // In a snapshot, a session can precede the chunk that has its prefix.
+  if (table_.AddAddresses({endpoint.address}).ok() && table_.GetPortSpace().Contains(endpoint)) {
+    return absl::OkStatus();
+  }
   return MakeInvalidArgument("session record names {}, which is not a public endpoint of {}",
                              ToString(endpoint), ToString(table_.GetPortSpace().GetPrefix()));
 }
 
-absl::StatusOr<Session*> RecordApplier::FindByBinding(const Binding& binding) const {
-  RETURN_IF_ERROR(ValidatePublicEndpoint(binding.public_endpoint));
+absl::StatusOr<Session*> RecordApplier::FindByBinding(const Binding& binding) {
+  RETURN_IF_ERROR(AcceptPublicEndpoint(binding.public_endpoint));
   if (!packet::IsSupported(binding.flow.protocol)) {
     return MakeInvalidArgument("session record has the unsupported protocol {}",
                                ToNumber(binding.flow.protocol));
@@ -134,7 +138,7 @@ absl::Status RecordApplier::ApplyEntry(Time now, const UpdateRecord& record) {
 }
 
 absl::Status RecordApplier::ApplyEntry(Time now, const DeleteRecord& record) {
-  RETURN_IF_ERROR(ValidatePublicEndpoint(record.public_endpoint));
+  RETURN_IF_ERROR(AcceptPublicEndpoint(record.public_endpoint));
   Session* session = table_.GetSession(record.id);
   if (session == nullptr) session = table_.FindByPublicEndpoint(record.public_endpoint);
   if (session == nullptr) {
@@ -156,7 +160,7 @@ absl::Status RecordApplier::ApplyEntry(Time now, const DeleteRecord& record) {
 }
 
 absl::Status RecordApplier::ApplyEntry(Time now, const QuarantineRecord& record) {
-  RETURN_IF_ERROR(ValidatePublicEndpoint(record.public_endpoint));
+  RETURN_IF_ERROR(AcceptPublicEndpoint(record.public_endpoint));
   table_.ports().AddOldestRelease({table_.GetPortSpace().ToIndex(record.public_endpoint),
                                    record.tenant, record.remote,
                                    table_.clock().SubtractAge(now, record.age)});

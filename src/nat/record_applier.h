@@ -31,9 +31,9 @@ class RecordApplier {
     SessionId id;
   };
 
-  absl::Status ValidatePublicEndpoint(Endpoint endpoint) const;
+  absl::Status AcceptPublicEndpoint(Endpoint endpoint);
   // Returns the session that has `binding`, or null if it can be added.
-  absl::StatusOr<Session*> FindByBinding(const Binding& binding) const;
+  absl::StatusOr<Session*> FindByBinding(const Binding& binding);
   absl::StatusOr<Session*> AddSession(Time now, const CreateRecord& record);
   void AwaitAppliedCommit(Session& session);
   absl::Status ApplyEntry(Time now, const CreateRecord& record);

@@ -6,8 +6,8 @@ namespace shardnat::nat {
 
 SessionReplica::SessionReplica(const Settings& settings, Ipv4Prefix prefix, Random random, Time now,
                                SessionDelegate& delegate, SessionPool& pool,
-                               FlowEventSink* flow_events)
-    : table_(settings, prefix, random, now, delegate, pool, flow_events),
+                               FlowEventSink* flow_events, PortSpace::Options port_options)
+    : table_(settings, prefix, random, now, delegate, pool, flow_events, port_options),
       applier_(table_),
       logger_(table_, delegate, random.Fork()),
       tracker_(table_, logger_),

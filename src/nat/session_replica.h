@@ -14,7 +14,8 @@ class SessionReplica {
  public:
   // See SessionTable.
   SessionReplica(const Settings& settings, Ipv4Prefix prefix, Random random, Time now,
-                 SessionDelegate& delegate, SessionPool& pool, FlowEventSink* flow_events);
+                 SessionDelegate& delegate, SessionPool& pool, FlowEventSink* flow_events,
+                 PortSpace::Options port_options = {});
 
   // Logs each unconfirmed session, and is otherwise O(1). Unless `inheritance` is complete, a
   // session that is not overdue lives as if it had a packet at the end of the previous owner's

@@ -3,17 +3,43 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/status.h"
+
 namespace shardnat::nat {
 
 SessionTable::SessionTable(const Settings& settings, Ipv4Prefix prefix, Random& random, Time now,
-                           SessionDelegate& delegate, SessionPool& pool, FlowEventSink* flow_events)
+                           SessionDelegate& delegate, SessionPool& pool, FlowEventSink* flow_events,
+                           PortSpace::Options port_options)
     : SessionStore(pool),
       delegate_(delegate),
       same_remote_quarantine_(settings.port_quarantine_same_remote),
       clock_(now),
-      ports_(arena_, settings, PortSpace(prefix, settings), random),
+      ports_(arena_, settings, PortSpace(prefix, settings, port_options), random),
       lifetimes_(settings, clock_),
       flow_reporter_(*this, lifetimes_, flow_events, prefix, now) {}
+
+absl::Status SessionTable::AddAddresses(Ipv4Prefix prefix) {
+  const PortSpace& ports = GetPortSpace();
+  if (!ports.CanAdd(prefix)) {
+    return MakeInvalidArgument("the slice of {} has no room for the addresses {}",
+                               ToString(ports.GetPrefix()), ToString(prefix));
+  }
+  std::vector<Ipv4Prefix> missing;
+  for (uint32_t offset = 0; offset < prefix.GetAddressCount(); ++offset) {
+    const Ipv4Address address{prefix.base.value + offset};
+    if (!ports.FindAddressIndex(address)) missing.push_back({address});
+  }
+  // One large allocation is mapped lazily, and many small ones are not.
+  if (missing.size() == prefix.GetAddressCount()) missing = {prefix};
+  for (const Ipv4Prefix part : missing) ports_.AddPrefix(arena_, part);
+  return absl::OkStatus();
+}
+
+absl::Status SessionTable::AddPrefix(Ipv4Prefix prefix) {
+  RETURN_IF_ERROR(AddAddresses(prefix));
+  flow_reporter_.AddPrefix(prefix);
+  return absl::OkStatus();
+}
 
 Session* SessionTable::AddSession(Time now, const CreateRecord& record, SessionStatus status) {
   const auto& [id, public_endpoint, flow, vm, referrer] = record.binding;

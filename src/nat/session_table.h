@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "absl/container/inlined_vector.h"
+#include "absl/status/status.h"
 #include "base/random.h"
 #include "nat/flow_reporter.h"
 #include "nat/port_allocator.h"
@@ -49,7 +50,13 @@ class SessionTable : public SessionStore {
   // `settings` must be valid. `flow_events` may be null. It, `delegate` and `pool` must outlive the
   // table.
   SessionTable(const Settings& settings, Ipv4Prefix prefix, Random& random, Time now,
-               SessionDelegate& delegate, SessionPool& pool, FlowEventSink* flow_events);
+               SessionDelegate& delegate, SessionPool& pool, FlowEventSink* flow_events,
+               PortSpace::Options port_options = {});
+
+  // Adds those addresses of `prefix` that the port space lacks. Fails if it cannot grow by them.
+  absl::Status AddAddresses(Ipv4Prefix prefix);
+  // The same, and the flow log's coverage then includes `prefix`, which must be new.
+  absl::Status AddPrefix(Ipv4Prefix prefix);
 
   bool IsOwned() const { return is_owned_; }
   void SetOwned(bool is_owned) { is_owned_ = is_owned; }

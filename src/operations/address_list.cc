@@ -70,7 +70,7 @@ std::optional<uint64_t> SessionCounts::FindCount(const store::SliceRecord& slice
 }
 
 absl::StatusOr<json> FindAddressHolder(const store::ClusterState& state, Ipv4Address address,
-                                       std::optional<flowlog::WallTimeRange> period) {
+                                       const std::optional<std::string>& time) {
   const store::SliceRecord* slice = FindSliceOfAddress(state, address);
   if (slice == nullptr || slice->kind != store::SliceKind::kDedicatedGroup) {
     return MakeInvalidArgument("{0} is not a dedicated address, so give a port: {0}:PORT",
@@ -78,15 +78,16 @@ absl::StatusOr<json> FindAddressHolder(const store::ClusterState& state, Ipv4Add
   }
   const store::AddressRecord record = GetAddressRecord(state, address);
   const std::vector<store::Allocation>& history = record.allocations;
-  if (!period) {
+  if (!time) {
     if (!record.GetTenant()) return MakeWhoisAnswer(ToString(address), "unbound");
     return DescribeHolder(address, history.back(), !record.IsAllocated());
   }
+  ASSIGN_OR_RETURN(const flowlog::WallTimeRange period, ParsePastTime(*time));
   const auto make_unknown = [&](const char* reason) {
     return MakeWhoisAnswer(ToString(address), "unknown", {reason});
   };
   const auto next = std::ranges::upper_bound(
-      history, period->last, {}, [](const auto& entry) { return ToWallTime(entry.start_time_us); });
+      history, period.last, {}, [](const auto& entry) { return ToWallTime(entry.start_time_us); });
   if (next == history.begin()) {
     const auto is_earlier_slice = [&](const auto& entry) {
       return entry.second.removed && entry.second.prefix.Contains(address);
@@ -98,12 +99,12 @@ absl::StatusOr<json> FindAddressHolder(const store::ClusterState& state, Ipv4Add
     return MakeWhoisAnswer(ToString(address), "unbound");
   }
   const store::Allocation& allocation = *std::prev(next);
-  if (std::prev(next) != history.begin() && ToWallTime(allocation.start_time_us) > period->first) {
+  if (std::prev(next) != history.begin() && ToWallTime(allocation.start_time_us) > period.first) {
     return make_unknown("the address got another tenant within that time; give a port");
   }
   return DescribeHolder(
       address, allocation,
-      allocation.release_time_us != 0 && ToWallTime(allocation.release_time_us) < period->first);
+      allocation.release_time_us != 0 && ToWallTime(allocation.release_time_us) < period.first);
 }
 
 }  // namespace shardnat::operations

@@ -7,7 +7,6 @@
 #include <optional>
 #include <vector>
 
-#include "flowlog/wall_time.h"
 #include "operations/operator_client.h"
 
 namespace shardnat::operations {
@@ -31,10 +30,10 @@ class SessionCounts {
   std::map<std::pair<std::string, SliceId>, nlohmann::json> counts_;  // By owner and slice.
 };
 
-// Returns the tenant that has the dedicated `address`, or had it during `period`, in the form of
+// Returns the tenant that has the dedicated `address`, or had it at `time`, in the form of
 // FindCurrentBinding(). The result "released" names the only tenant whose sessions can remain.
 absl::StatusOr<nlohmann::json> FindAddressHolder(const store::ClusterState& state,
                                                  Ipv4Address address,
-                                                 std::optional<flowlog::WallTimeRange> period);
+                                                 const std::optional<std::string>& time);
 
 }  // namespace shardnat::operations

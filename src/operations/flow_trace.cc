@@ -74,7 +74,7 @@ absl::StatusOr<json> PredictAdmission(OperatorClient& client, TenantId tenant,
   if (home.trace.at("refusal") == json(GetName(slice::Refusal::kPortsExhausted))) {
     const std::string shortage = home.trace.at("explanation");
     const auto has_port = [](const TracedSlice& other) {
-      return other.trace.at("refusal").is_null();
+      return !other.status.IsDedicated() && other.trace.at("refusal").is_null();
     };
     if (std::ranges::none_of(other_slices, has_port)) {
       return DescribeRefusal(home.status, slice::Refusal::kPortsExhausted,
@@ -96,6 +96,23 @@ absl::StatusOr<json> PredictAdmission(OperatorClient& client, TenantId tenant,
     }
   }
   return DescribeResult(home.status, "admitted", nullptr, explanation);
+}
+
+absl::StatusOr<json> PredictDedicatedAdmission(OperatorClient& client, TenantId tenant,
+                                               const TracedSlice& home,
+                                               std::vector<TracedSlice> groups) {
+  std::erase_if(groups, [](const TracedSlice& other) {
+    return !other.status.IsDedicated() ||
+           other.trace.at("refusal") == json(GetName(slice::Refusal::kPortsExhausted));
+  });
+  if (groups.empty()) {
+    return DescribeResult(home.status, "unknown", nullptr,
+                          "no owner of the tenant's dedicated addresses answered");
+  }
+  const auto is_refusing = [](const TracedSlice& group) {
+    return !group.trace.at("refusal").is_null();
+  };
+  return PredictAdmission(client, tenant, std::ranges::min(groups, {}, is_refusing), {});
 }
 
 // Returns nothing if no reachable node blocks `address`.
@@ -222,6 +239,9 @@ absl::StatusOr<json> EvaluateRoute(OperatorClient& client, const ClusterStatus& 
     if (trace.at("refusal") == json(GetName(slice::Refusal::kBuddyUnreachable))) {
       return DescribeRefusal(status, slice::Refusal::kBuddyUnreachable, trace.at("explanation"));
     }
+  }
+  if (home.trace.at("refusal") == json(GetName(slice::Refusal::kDedicatedPortsExhausted))) {
+    return PredictDedicatedAdmission(client, flow.tenant, home, other_slices);
   }
   return PredictAdmission(client, flow.tenant, home, other_slices);
 }

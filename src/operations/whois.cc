@@ -56,6 +56,20 @@ json FindEndTime(const json& binding, const NodeReplies& replies) {
 
 }  // namespace
 
+absl::StatusOr<WhoisSubject> ParseWhoisSubject(std::string_view text) {
+  if (text.find(':') == std::string_view::npos) return ParseIpv4Address(text);
+  return ParseEndpoint(text);
+}
+
+absl::StatusOr<flowlog::WallTimeRange> ParsePastTime(const std::string& time) {
+  ASSIGN_OR_RETURN(const flowlog::WallTimeRange period, flowlog::ParseWallTime(time));
+  if (period.first > flowlog::ReadWallClock() + kMaxClockSkew) {
+    return MakeInvalidArgument("the time {} is in the future",
+                               flowlog::FormatWallTime(period.first));
+  }
+  return period;
+}
+
 json MakeWhoisAnswer(const std::string& subject, std::string_view result,
                      const std::vector<std::string>& reasons) {
   json answer = {{"public", subject}, {"result", result}, {"reasons", reasons}};
@@ -119,11 +133,7 @@ json FindCurrentBinding(OperatorClient& client, Endpoint public_endpoint) {
 
 absl::StatusOr<json> FindPastBinding(OperatorClient& client, Endpoint public_endpoint,
                                      const std::string& time) {
-  ASSIGN_OR_RETURN(const flowlog::WallTimeRange period, flowlog::ParseWallTime(time));
-  if (period.first > flowlog::ReadWallClock() + kMaxClockSkew) {
-    return MakeInvalidArgument("the time {} is in the future",
-                               flowlog::FormatWallTime(period.first));
-  }
+  ASSIGN_OR_RETURN(const flowlog::WallTimeRange period, ParsePastTime(time));
   const std::vector<std::string> shards = client.ListNodes("shard-");
   const auto query_shards = [&](Duration timeout) {
     const json body = {{"public", ToString(public_endpoint)}, {"at", time}};

@@ -4,6 +4,7 @@
 
 #include "slice/wait_queues.h"
 #include "store/actions.h"
+#include "store/address_actions.h"
 #include "store/queries.h"
 #include "wire/records.h"
 
@@ -36,7 +37,7 @@ HostedSlice::HostedSlice(WorkerContext& context, const store::SliceRecord& recor
       fast_slice_(context.data_path.tables(), context.data_path.sessions(), record.id,
                   record.prefix),
       slice_(record.id, record.prefix, context.config.slice, context.config.replication.lease,
-             std::move(random), context.now, *this, context.flow_events, fast_slice_),
+             std::move(random), context.now, *this, context.flow_events, fast_slice_, record.kind),
       replica_(context.now, context.replicas, record, slice_) {
   slice_.SetOutageHistory(context.outages);
   slice_.SetDetachHistory(context.data_path.detaches());
@@ -164,6 +165,10 @@ void HostedSlice::ReleaseBuckets(MapVersion version, std::span<const placement::
       store::PlanRelease(*context_.cluster_state, replica_.GetRecord().id, buckets));
 }
 
+void HostedSlice::ConfirmEmptyAddress(const store::AddressRecord& record) {
+  context_.replicas.store.Submit(store::PlanEmptyAddress(record));
+}
+
 void HostedSlice::HandleClusterChange() {
   PassClusterStateToSlice();
   replica_.HandleClusterChange(context_.now);
@@ -191,6 +196,7 @@ Time HostedSlice::PollFastSlice() {
 void HostedSlice::PassClusterStateToSlice() {
   slice_.SetMap(context_.map_source.map());
   slice_.SetTenants(context_.cluster_state->tenants);
+  slice_.SetAddressRecords(*context_.cluster_state);
   slice_.SetLostTimeout(store::GetLostTimeout(*context_.cluster_state));
 }
 
@@ -302,13 +308,18 @@ Time HostedSlice::PollReplica() {
 
 void HostedSlice::AnnounceRoute() {
   const std::optional<Route> route = replica_.GetRoute(context_.now);
-  if (std::exchange(announced_route_, route) == route) return;
+  const bool has_new_prefixes = announced_prefixes_ != slice_.GetAddedPrefixes();
+  if (std::exchange(announced_route_, route) == route && !has_new_prefixes) return;
+  if (has_new_prefixes) {
+    announced_prefixes_ = slice_.GetAddedPrefixes();
+    for (const Ipv4Prefix prefix : announced_prefixes_) fast_slice_.AddPrefix(prefix);
+  }
   const store::SliceRecord& record = replica_.GetRecord();
   if (!route) return context_.announcer.Withdraw(record.id);
   context_.announcer.Announce({record.id, record.prefix, route->epoch,
                                route->is_owner ? wire::RouteRole::kOwner : wire::RouteRole::kBackup,
                                static_cast<uint32_t>(route->generation), route->has_lease,
-                               context_.config.replication.lease});
+                               context_.config.replication.lease, announced_prefixes_});
 }
 
 Time HostedSlice::GetOldestHeldArrival() const {

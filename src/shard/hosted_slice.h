@@ -85,6 +85,8 @@ class HostedSlice final : private slice::SliceOutput {
   using Duties = std::pair<replication::Role, replication::Disposition>;
 
   Duties GetDuties() const { return {replica_.GetRole(), replica_.GetDisposition(context_.now)}; }
+  void ConfirmEmptyAddress(const store::AddressRecord& record) override;
+
   void PassClusterStateToSlice();
   void AnnounceRoute();
   const wire::Link* FindOwnerLink() { return relay_.FindLink(replica_.GetRecord().owner); }
@@ -103,10 +105,11 @@ class HostedSlice final : private slice::SliceOutput {
   slice::Slice slice_;
   replication::Replica replica_;
   std::optional<replication::Route> announced_route_;
-  Duties timer_duties_{};               // At the last RunTimers().
-  Time owner_silent_since_ = kNever;    // Only as the buddy.
-  std::vector<uint8_t> packet_buffer_;  // The slice translates in place.
-  size_t newly_held_count_ = 0;         // Since the last RunTimers().
+  std::vector<Ipv4Prefix> announced_prefixes_;  // The added ones.
+  Duties timer_duties_{};                       // At the last RunTimers().
+  Time owner_silent_since_ = kNever;            // Only as the buddy.
+  std::vector<uint8_t> packet_buffer_;          // The slice translates in place.
+  size_t newly_held_count_ = 0;                 // Since the last RunTimers().
 };
 
 }  // namespace shardnat::shard

@@ -28,6 +28,7 @@ Admission::Admission(SliceContext& context, Epoch epoch, replication::Log& log,
                      PacketProcessor& processor)
     : context_(context),
       log_(log),
+      table_(table),
       sessions_(table.sessions()),
       logger_(table.nat().logger()),
       closure_(table.closure()),
@@ -39,7 +40,10 @@ Admission::Admission(SliceContext& context, Epoch epoch, replication::Log& log,
       quotas_(context.id, epoch, context.settings.quota, log, *this) {}
 
 std::optional<Admission::Obstacle> Admission::FindObstacle(Time now, TenantId tenant) const {
-  const quota::Verdict verdict = quotas_.CheckNewFlow(now, tenant);
+  // The group applies the quotas to a flow that is referred to it.
+  const bool must_refer = table_.MustRefer(tenant);
+  const quota::Verdict verdict =
+      must_refer ? quota::Verdict::kAllowed : quotas_.CheckNewFlow(now, tenant);
   // A refusal waits like an admission until it can be logged.
   const bool is_log_blocked = !log_.CanAdmit();
   if (verdict == quota::Verdict::kRateExceeded)
@@ -48,7 +52,7 @@ std::optional<Admission::Obstacle> Admission::FindObstacle(Time now, TenantId te
   if (!log_.HasBuddy()) return Obstacle{Refusal::kBuddyUnreachable, true};
   if (verdict == quota::Verdict::kCapReached) return Obstacle{Refusal::kSessionCap, is_log_blocked};
   if (is_log_blocked) return Obstacle{Refusal::kBuddyUnreachable, true};
-  if (!log_.HasTableRoom()) return Obstacle{Refusal::kTableFull, true};
+  if (!must_refer && !log_.HasTableRoom()) return Obstacle{Refusal::kTableFull, true};
   if (verdict == quota::Verdict::kNeedsGrant) return Obstacle{Refusal::kQuotaUnavailable, true};
   if (verdict == quota::Verdict::kNeedsRateToken) {
     // This wait is bounded and short, so a packet that times out in it has had another obstacle.
@@ -105,15 +109,19 @@ void Admission::CreateSession(Time now, const TransitPacket& packet) {
     emitter_.AbandonPacket(packet, Refusal::kBuddyUnreachable, Drop::kWaitQueueFull);
     return;
   }
+  const bool must_refer = table_.MustRefer(packet.header.tenant);
   if (nat::Session* ended_session = sessions_.FindByFlow(packet.GetFlow())) {
+    // It has a shared address, and must stay while a deposed replica may translate it.
+    if (must_refer) return RefuseAfterBarrier(now, packet, Refusal::kDedicatedPortsExhausted);
     logger_.ReviveSession(now, *ended_session, fastpath::GetSessionNumber(packet.header.marks));
     queues_.PushPacket(now, {WaitCause::kNumberCommit}, packet, log_.AppendBarrier());
     return quotas_.RecordNewSession(now, ended_session->tenant);
   }
-  const nat::Session* session = BindPort(now, packet);
+  const nat::Session* session = must_refer ? nullptr : BindPort(now, packet);
   if (session == nullptr) {
     if (!processor_.TryReferPacket(now, packet))
-      RefuseAfterBarrier(now, packet, Refusal::kPortsExhausted);
+      RefuseAfterBarrier(now, packet,
+                         must_refer ? Refusal::kDedicatedPortsExhausted : Refusal::kPortsExhausted);
     return;
   }
   new_session_ids_.insert(sessions_.GetId(*session));
@@ -143,7 +151,7 @@ void Admission::RefuseAfterBarrier(Time now, const TransitPacket& packet, Refusa
 
 void Admission::HandleCommit(Time now, replication::LogIndex commit_index) {
   for (const Refusal reason : {Refusal::kSessionCap, Refusal::kPortsExhausted, Refusal::kRateLimit,
-                               Refusal::kPolicyDenied}) {
+                               Refusal::kPolicyDenied, Refusal::kDedicatedPortsExhausted}) {
     queues_.ReleaseCommittedPackets(now, {WaitCause::kRefusalBarrier, ToNumber(reason)},
                                     commit_index,
                                     [this, reason](Time release_time, TransitPacket& packet) {
@@ -225,6 +233,9 @@ Time Admission::Poll(Time now, InputState input_state) {
 }
 
 FlowTrace Admission::TraceNewFlow(Time now, const packet::FlowKey& flow) const {
+  if (context_.IsDedicated() && !sessions_.ports().HasUsableAddress(flow.tenant)) {
+    return {.refusal = Refusal::kPortsExhausted, .explanation = "no address is the tenant's"};
+  }
   const Refusal reason =
       FindObstacle(now, flow.tenant).value_or(Obstacle{Refusal::kCount, false}).reason;
   switch (reason) {
@@ -241,6 +252,20 @@ FlowTrace Admission::TraceNewFlow(Time now, const packet::FlowKey& flow) const {
                   "fast_path.vm_capacity"};
     default:
       break;
+  }
+  if (table_.MustRefer(flow.tenant)) {
+    return {.refusal = Refusal::kDedicatedPortsExhausted,
+            .explanation = "the tenant has dedicated addresses"};
+  }
+  if (context_.IsDedicated()) {
+    if (!closure_.IsClosed() && logger_.CheckCreate(flow, VmId{}) == nat::PortRefusal::kNone) {
+      return {.needs_grant = reason == Refusal::kQuotaUnavailable};
+    }
+    return {.refusal = Refusal::kDedicatedPortsExhausted,
+            .explanation = closure_.IsClosed()
+                               ? "the group of the tenant's addresses is closed after a reset"
+                               : "every port of the tenant's addresses is bound, or quarantined "
+                                 "for this destination"};
   }
   if (closure_.IsClosed() || (context_.map && !context_.map->IsHome(context_.id))) {
     return {.refusal = Refusal::kPortsExhausted,
@@ -269,6 +294,7 @@ uint32_t Admission::GetSessionCount(TenantId tenant) const {
 
 uint32_t Admission::GetWaitingCount(TenantId tenant) const {
   // A grant that cannot be used at once would only be returned and requested again.
+  if (table_.MustRefer(tenant)) return 0;
   return log_.CanAdmit() && log_.HasTableRoom() ? queues_.CountFlowsAwaitingAdmission(tenant) : 0;
 }
 

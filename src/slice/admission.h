@@ -87,6 +87,7 @@ class Admission : private quota::QuotaDelegate {
 
   SliceContext& context_;
   replication::Log& log_;
+  const ReplicatedTable& table_;
   nat::SessionTable& sessions_;
   nat::SessionLogger& logger_;
   const Closure& closure_;

@@ -62,6 +62,12 @@ Time Closure::GetEndTime() const {
                                                longest.tcp_closed, longest.udp, longest.icmp}));
 }
 
+bool Closure::IsWithholdingPorts(Time now, Ipv4Address address) const {
+  return IsClosed() || std::any_of(release_times_.lower_bound({address, 0}),
+                                   release_times_.upper_bound({address, UINT16_MAX}),
+                                   [now](const auto& entry) { return now < entry.second; });
+}
+
 bool Closure::IsWithheld(Time now, Endpoint public_endpoint) const {
   if (release_times_.empty()) return false;
   const auto found = release_times_.find(public_endpoint);

@@ -22,6 +22,7 @@ class Closure {
   // Of a closed slice, under the timeouts that are now in force.
   Time GetEndTime() const;
   bool IsWithholdingPorts() const { return IsClosed() || !release_times_.empty(); }
+  bool IsWithholdingPorts(Time now, Ipv4Address address) const;
   bool IsWithheld(Time now, Endpoint public_endpoint) const;
 
   void Close(Time now, Epoch reset_epoch, replication::Log& log);

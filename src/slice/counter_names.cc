@@ -7,9 +7,11 @@
 namespace shardnat::slice {
 
 std::string_view GetName(Refusal refusal) {
-  static constexpr std::array kNames = {"buddy_unreachable", "session_cap",       "ports_exhausted",
-                                        "rate_limit",        "quota_unavailable", "map_unavailable",
-                                        "overload",          "table_full",        "policy_denied"};
+  static constexpr std::array kNames = {"buddy_unreachable", "session_cap",
+                                        "ports_exhausted",   "rate_limit",
+                                        "quota_unavailable", "map_unavailable",
+                                        "overload",          "table_full",
+                                        "policy_denied",     "dedicated_ports_exhausted"};
   static_assert(kNames.size() == ToNumber(Refusal::kCount));
   return kNames[ToNumber(refusal)];
 }
@@ -47,6 +49,7 @@ std::string_view GetName(Activity activity) {
                                         "reachability_query_sent",
                                         "reachability_query_answered",
                                         "flow_referred",
+                                        "dedicated_flow_referred",
                                         "referral_returned",
                                         "referral_recovered"};
   static_assert(kNames.size() == ToNumber(Activity::kCount));

@@ -16,6 +16,7 @@ enum class Refusal : uint8_t {
   kOverload,
   kTableFull,  // The fast path's tables, on the owner or on the buddy.
   kPolicyDenied,
+  kDedicatedPortsExhausted,  // None on the tenant's own addresses.
   kCount,
 };
 
@@ -50,9 +51,10 @@ enum class Activity : uint8_t {
   kResponseSuppressed,  // By `max_responses_per_second`.
   kReachabilityQuerySent,
   kReachabilityQueryAnswered,
-  kFlowReferred,       // To another slice, for lack of a port.
-  kReferralReturned,   // As target, without a session.
-  kReferralRecovered,  // After a reset.
+  kFlowReferred,           // To another slice, for lack of a port.
+  kDedicatedFlowReferred,  // To a group with an address of its tenant.
+  kReferralReturned,       // As target, without a session.
+  kReferralRecovered,      // After a reset.
   kCount,
 };
 

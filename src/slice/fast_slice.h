@@ -38,6 +38,7 @@ class FastSlice {
 
   // For the worker.
 
+  void AddPrefix(Ipv4Prefix prefix) { slice_writer_.AddPrefix(prefix); }
   // See replication::Replica::GetTranslationEndTime(). The replicas' `ip_id_parity` must differ.
   void SetLease(Time end_time, bool ip_id_parity);
 

@@ -20,6 +20,7 @@ inline constexpr uint8_t kReferralRecordType = nat::kRecordTypeLimit + 1;
 inline constexpr uint8_t kClosureRecordType = nat::kRecordTypeLimit + 2;
 inline constexpr uint8_t kVmLocationRecordType = nat::kRecordTypeLimit + 3;
 inline constexpr uint8_t kRateBucketRecordType = nat::kRecordTypeLimit + 4;
+inline constexpr uint8_t kAddressRecordType = nat::kRecordTypeLimit + 8;
 
 // Writes `type` and `message`, which must fit, to `output`. Returns the size.
 inline size_t WriteRecord(uint8_t type, const google::protobuf::MessageLite& message,

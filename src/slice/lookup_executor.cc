@@ -11,7 +11,7 @@ void LookupExecutor::ContinueLookup(Time now, TransitPacket& packet) {
     context_.output.RequestMap(local_version + 1);
   }
 
-  if (const std::optional<LookupStep> step = overflow_.PlanReferralStep(packet)) {
+  if (const std::optional<LookupStep> step = overflow_.PlanReferralStep(now, packet)) {
     return TakeLookupStep(now, packet, *step);
   }
   const LookupStep step = PlanLookupStep(context_.id, context_.map.get(), table_.GetVersionFloor(),

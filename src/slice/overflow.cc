@@ -22,11 +22,12 @@ SliceId GetReferrer(const TransitPacket& packet) {
 }
 
 Overflow::Overflow(SliceContext& context, Epoch epoch, ReplicatedTable& table,
-                   replication::Log& log)
+                   replication::Log& log, AddressPolicy& address_policy)
     : context_(context),
       table_(table),
       referrals_(table.referrals()),
       log_(log),
+      address_policy_(address_policy),
       directory_(context),
       sweep_(context, referrals_, log),
       recovery_(context, epoch),
@@ -47,9 +48,9 @@ ReferralId Overflow::TakeNextId() {
   return last_id_;
 }
 
-std::optional<LookupStep> Overflow::PlanReferralStep(TransitPacket& packet) {
+std::optional<LookupStep> Overflow::PlanReferralStep(Time now, TransitPacket& packet) {
   if (HasFlag(packet, kIsReferred)) return PlanTargetStep(packet);
-  if (HasFlag(packet, kIsReturned)) HandleReturnedPacket(packet);
+  if (HasFlag(packet, kIsReturned)) HandleReturnedPacket(now, packet);
   const ReferralTable::Entry* entry = referrals_.Find(packet.GetFlow());
   if (entry == nullptr) return std::nullopt;
   if (HasCurrentMap() && context_.map->FindSlice(entry->referral.slice) == nullptr) {
@@ -63,11 +64,19 @@ std::optional<LookupStep> Overflow::PlanStepWithoutPort(Time now, const TransitP
   if (HasFlag(packet, kIsReferred)) return RevokeAndReturn(packet, kTargetHasNoPort);
   const packet::FlowKey flow = packet.GetFlow();
   SHARDNAT_CHECK(referrals_.IsComplete() && referrals_.Find(flow) == nullptr);
-  directory_.RecordDemand(now, flow.tenant);
-  const std::optional<SliceId> target = directory_.ChooseTarget(now, flow);
+  const std::optional<SliceId> target = ChooseTarget(now, flow);
   if (!target || packet.header.hop_count >= kMaxHopCountForNewReferral) return std::nullopt;
-  context_.activity.Add(Activity::kFlowReferred);
+  context_.activity.Add(table_.MustRefer(flow.tenant) ? Activity::kDedicatedFlowReferred
+                                                      : Activity::kFlowReferred);
   return FollowReferral(packet, referrals_.Add(flow, {*target, TakeNextId()}, log_));
+}
+
+std::optional<SliceId> Overflow::ChooseTarget(Time now, const packet::FlowKey& flow) {
+  if (table_.MustRefer(flow.tenant)) {
+    return groups_.ChooseGroup(now, flow, table_.addresses().GetTenant(flow.tenant));
+  }
+  directory_.RecordDemand(now, flow.tenant);
+  return directory_.ChooseTarget(now, flow);
 }
 
 bool Overflow::MayHaveMoved(const TransitPacket& packet) const {
@@ -103,6 +112,12 @@ LookupStep Overflow::PlanTargetStep(const TransitPacket& packet) {
   if (context_.map->FindSlice(GetReferrer(packet)) == nullptr) {
     return RevokeAndReturn(packet, kTargetHasNoPort);
   }
+  const TenantId tenant = packet.header.tenant;
+  if (context_.IsDedicated() ? !table_.sessions().ports().HasUsableAddress(tenant)
+                             : table_.MustRefer(tenant)) {
+    SendTenantAddresses(GetReferrer(packet), tenant);
+    return RevokeAndReturn(packet, /*flags=*/0);
+  }
   if (!AcceptsReferrals()) return RevokeAndReturn(packet, kTargetHasNoPort);
   return {LookupAction::kAdmit};
 }
@@ -119,11 +134,15 @@ LookupStep Overflow::RevokeAndReturn(const TransitPacket& packet, uint8_t flags)
   return step;
 }
 
-void Overflow::HandleReturnedPacket(TransitPacket& packet) {
+void Overflow::HandleReturnedPacket(Time now, TransitPacket& packet) {
   const Referral referral = GetReferralSender(packet.header);
   referrals_.Remove(packet.GetFlow(), referral, log_);
   if (HasFlag(packet, kTargetHasNoPort)) {
-    directory_.RecordShortage(referral.slice, packet.GetFlow());
+    const packet::FlowKey flow = packet.GetFlow();
+    directory_.RecordShortage(referral.slice, flow);
+    if (table_.MustRefer(flow.tenant)) {
+      groups_.RecordShortage(now, referral.slice, flow, table_.addresses().GetTenant(flow.tenant));
+    }
   }
   packet.header.flags = 0;
   packet.header.route_length = 0;
@@ -152,6 +171,8 @@ bool Overflow::HandleMessage(Time now, SliceId source, Bytes bytes) {
     case Message::kRecoveryPage:
       HandleRecoveryPage(source, message.recovery_page());
       return true;
+    case Message::kTenantAddresses:
+      return HandleTenantAddresses(source, message.tenant_addresses());
     case Message::BODY_NOT_SET:
       break;
   }
@@ -174,6 +195,24 @@ void Overflow::AdoptOrphan(SliceId target, const packet::FlowKey& flow) {
   if (referrals_.Find(flow) != nullptr || table_.sessions().FindByFlow(flow) != nullptr) return;
   referrals_.AddForExistingSession(flow, {target, TakeNextId()}, log_);
   context_.activity.Add(Activity::kReferralRecovered);
+}
+
+void Overflow::SendTenantAddresses(SliceId destination, TenantId tenant) {
+  proto::OverflowMessage message;
+  EncodeTenantAddresses(tenant, table_.addresses().GetTenant(tenant),
+                        *message.mutable_tenant_addresses());
+  SendOverflowMessage(context_, destination, message);
+}
+
+bool Overflow::HandleTenantAddresses(SliceId source, const proto::TenantAddresses& message) {
+  const absl::StatusOr<store::TenantAddresses> addresses = DecodeTenantAddresses(message);
+  if (!addresses.ok()) return false;
+  const TenantId tenant{message.tenant()};
+  address_policy_.AdoptTenant(tenant, *addresses);
+  if (table_.addresses().GetTenant(tenant).generation > addresses->generation) {
+    SendTenantAddresses(source, tenant);
+  }
+  return true;
 }
 
 void Overflow::AnswerPortQuery(SliceId source, const proto::PortQuery& query) {
@@ -216,7 +255,8 @@ Time Overflow::Poll(Time now) {
   const bool is_short =
       table_.closure().IsClosed() ||
       kShortageDivisor * (ports.free_count - ports.restricted_count) < ports.total_count;
-  return std::min({deadline, directory_.Poll(now, is_short), sweep_.Poll(now, last_id_)});
+  return std::min({deadline, directory_.Poll(now, is_short && !context_.IsDedicated()),
+                   sweep_.Poll(now, last_id_)});
 }
 
 }  // namespace shardnat::slice

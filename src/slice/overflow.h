@@ -2,6 +2,8 @@
 
 #include <optional>
 
+#include "slice/address_policy.h"
+#include "slice/group_selector.h"
 #include "slice/lookup.h"
 #include "slice/port_directory.h"
 #include "slice/referral_recovery.h"
@@ -14,7 +16,8 @@ namespace shardnat::slice {
 // referrer and their target. It also ends the slice's closure. See referral.h.
 class Overflow {
  public:
-  Overflow(SliceContext& context, Epoch epoch, ReplicatedTable& table, replication::Log& log);
+  Overflow(SliceContext& context, Epoch epoch, ReplicatedTable& table, replication::Log& log,
+           AddressPolicy& address_policy);
 
   // Must be called after each change of the context's map, which must not be null.
   void HandleMapChange();
@@ -25,7 +28,7 @@ class Overflow {
   Time Poll(Time now);
 
   // `packet` has found no session of its VM. Returns nullopt unless a referral decides its step.
-  std::optional<LookupStep> PlanReferralStep(TransitPacket& packet);
+  std::optional<LookupStep> PlanReferralStep(Time now, TransitPacket& packet);
   // `packet` has passed admission, but this slice has no port for it. Returns nullopt if no slice
   // has one.
   std::optional<LookupStep> PlanStepWithoutPort(Time now, const TransitPacket& packet);
@@ -36,18 +39,24 @@ class Overflow {
 
  private:
   bool HasCurrentMap() const;
-  bool AcceptsReferrals() const { return is_home_ && !table_.closure().IsClosed(); }
+  bool AcceptsReferrals() const {
+    return (is_home_ || context_.IsDedicated()) && !table_.closure().IsClosed();
+  }
   ReferralId TakeNextId();
 
   // As referrer.
   LookupStep FollowReferral(const TransitPacket& packet, const ReferralTable::Entry& entry) const;
-  void HandleReturnedPacket(TransitPacket& packet);
+  std::optional<SliceId> ChooseTarget(Time now, const packet::FlowKey& flow);
+  void HandleReturnedPacket(Time now, TransitPacket& packet);
   void HandleRecoveryPage(SliceId source, const proto::RecoveryPage& page);
   void AdoptOrphan(SliceId target, const packet::FlowKey& flow);
   // As target.
   LookupStep PlanTargetStep(const TransitPacket& packet);
   LookupStep RevokeAndReturn(const TransitPacket& packet, uint8_t flags);
 
+  // A referrer and a target that disagree about a tenant's addresses both adopt the newer ones.
+  void SendTenantAddresses(SliceId destination, TenantId tenant);
+  bool HandleTenantAddresses(SliceId source, const proto::TenantAddresses& message);
   void AnswerPortQuery(SliceId source, const proto::PortQuery& query);
   Time PollClosure(Time now);
   Time PollRecovery(Time now);
@@ -56,6 +65,8 @@ class Overflow {
   ReplicatedTable& table_;
   ReferralTable& referrals_;
   replication::Log& log_;
+  AddressPolicy& address_policy_;
+  GroupSelector groups_;
   PortDirectory directory_;
   ReferralSweep sweep_;
   ReferralRecovery recovery_;

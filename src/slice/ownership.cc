@@ -38,7 +38,7 @@ Ownership::Ownership(Time now, Epoch epoch, replication::OwnershipCause cause,
       holder_scan_(context, table, log, summary_source_),
       admission_(context, epoch, log, table, queues_, emitter_, *this),
       holder_summaries_(context),
-      overflow_(context, epoch, table, log) {
+      overflow_(context, epoch, table, log, address_policy_) {
   table.StartOwning(now, GetInheritance(cause, log, context.settings), context.lease, log, *this);
   if (cause == replication::OwnershipCause::kReset) {
     table.closure().Close(now, epoch, log);
@@ -56,12 +56,13 @@ void Ownership::StopOwning(Time now) {
 
 void Ownership::HandleMapChange() {
   lookups_.RaiseVersionFloor(placement::GetVersion(context_.map));
+  address_policy_.HandleClusterChange();
   if (!context_.map) return;
   holder_summaries_.HandleMapChange();
   overflow_.HandleMapChange();
   quota::SliceCapacities slices;
   for (const placement::SliceEntry& entry : context_.map->slices()) {
-    slices[entry.id] = entry.prefix.GetAddressCount() * kMaxPortsPerAddress;
+    slices[entry.id] = entry.GetAddressCount() * kMaxPortsPerAddress;
   }
   admission_.quotas().SetMap(context_.map->version(), std::move(slices));
 }
@@ -112,6 +113,7 @@ Time Ownership::Poll(Time now, InputState input_state) {
   if (close_notices_.SendAcks(log_.GetCommitIndex())) deadline = now;
   deadline = std::min(deadline, queues_.ReleaseDeferredPackets(now));
   deadline = std::min(deadline, admission_.Poll(now, input_state));
+  deadline = std::min(deadline, address_policy_.Poll(now));
   if (HasCurrentMap()) {
     deadline = std::min(deadline, ResumeWaiters(now, WaitCause::kMap));
     deadline = std::min(deadline, admission_.quotas().Poll(now));

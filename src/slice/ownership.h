@@ -31,6 +31,7 @@ class Ownership final : private SessionObserver, private PacketProcessor {
 
   replication::Log& log() const { return log_; }
   PacketPath& packet_path() { return packet_path_; }
+  AddressPolicy& address_policy() { return address_policy_; }
   Admission& admission() { return admission_; }
   const WaitQueues& queues() const { return queues_; }
 
@@ -68,6 +69,7 @@ class Ownership final : private SessionObserver, private PacketProcessor {
   HolderScan holder_scan_;
   Admission admission_;
   HolderSummaries holder_summaries_;
+  AddressPolicy address_policy_{context_, table_, log_};
   Overflow overflow_;
   WaitLimiter wait_limiter_{context_, queues_, emitter_, admission_};
   RenewalWaits renewal_waits_{context_, table_, log_, queues_, *this};

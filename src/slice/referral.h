@@ -1,9 +1,10 @@
 #pragma once
 
-// A home without a port for a flow logs a referral, which names another slice as the target, and
-// from then on relays the flow's packets there. The referral stands in for the session: lookups and
-// holder scans find it, and no slice but the target can create a session for the flow. It ends when
-// the target, having no such session, revokes it. See journal/port-overflow.md.
+// A home without a port for a flow, or with none on its tenant's dedicated addresses, logs a
+// referral, which names another slice as the target, and from then on relays the flow's packets
+// there. The referral stands in for the session: lookups and holder scans find it, and no slice but
+// the target can create a session for the flow. It ends when the target, having no such session,
+// revokes it. See journal/port-overflow.md.
 
 #include <cstdint>
 

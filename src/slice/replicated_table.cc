@@ -26,13 +26,14 @@ VersionFloorRecord EncodeVersionFloor(MapVersion version) {
   return record;
 }
 
-// The chunks are the version floor, the closure, the referrals, the VMs' locations and the
-// sessions.
+// The chunks are the version floor, the closure, the addresses, the referrals, the VMs' locations
+// and the sessions.
 class TableSnapshotReader : public replication::SnapshotReader {
  public:
   TableSnapshotReader(const ReplicatedTable& table, const SliceOutput& worker)
       : unread_version_floor_(table.GetVersionFloor()),
         closure_reader_(table.closure().StartSnapshot()),
+        address_reader_(table.addresses().StartSnapshot()),
         referral_reader_(table.referrals().StartSnapshot()),
         location_reader_(StartVmLocationSnapshot(worker, table.sessions().ListVms())),
         scan_(table.nat()) {}
@@ -42,6 +43,7 @@ class TableSnapshotReader : public replication::SnapshotReader {
   size_t ReadChunk(Time now, MutableBytes chunk) override {
     if (!unread_version_floor_) {
       if (!closure_reader_->IsFinished()) return closure_reader_->ReadChunk(now, chunk);
+      if (!address_reader_->IsFinished()) return address_reader_->ReadChunk(now, chunk);
       if (!referral_reader_->IsFinished()) return referral_reader_->ReadChunk(now, chunk);
       if (!location_reader_->IsFinished()) return location_reader_->ReadChunk(now, chunk);
       return scan_.ReadChunk(now, chunk);
@@ -55,6 +57,7 @@ class TableSnapshotReader : public replication::SnapshotReader {
  private:
   std::optional<MapVersion> unread_version_floor_;
   std::unique_ptr<replication::SnapshotReader> closure_reader_;
+  std::unique_ptr<replication::SnapshotReader> address_reader_;
   std::unique_ptr<replication::SnapshotReader> referral_reader_;
   std::unique_ptr<replication::SnapshotReader> location_reader_;
   nat::SnapshotScan scan_;
@@ -67,7 +70,9 @@ ReplicatedTable::ReplicatedTable(const SliceContext& context, Random random, Tim
     : context_(context),
 
       nat_(context.settings.nat, context.prefix, std::move(random), now, *this, fast_slice.pool(),
-           flow_events) {
+           flow_events,
+           {.can_grow = context.kind != store::SliceKind::kNative,
+            .is_dedicated = context.IsDedicated()}) {
   nat_.applier().SetReplacedCount(fast_slice.GetSessionCount());
 }
 
@@ -77,6 +82,7 @@ absl::Status ReplicatedTable::ApplyRecord(Time now, Bytes bytes,
   if (type == kReferralRecordType) return referrals_.ApplyRecord(bytes);
   if (type == kVmLocationRecordType) return ApplyVmLocations(bytes, context_.output);
   if (type == kRateBucketRecordType) return rate_buckets_.ApplyRecord(now, bytes);
+  if (type == kAddressRecordType) return addresses_.ApplyRecord(bytes);
   if (type == kClosureRecordType) return closure_.ApplyRecord(now, bytes);
   if (type != kVersionFloorRecordType) {
     return nat_.applier().ApplyRecord(now, bytes, position);

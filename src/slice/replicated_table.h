@@ -4,6 +4,7 @@
 
 #include "nat/session_replica.h"
 #include "replication/replicated_state.h"
+#include "slice/address_table.h"
 #include "slice/closure.h"
 #include "slice/fast_slice.h"
 #include "slice/rate_buckets.h"
@@ -22,7 +23,7 @@ class SessionObserver {
 };
 
 // Everything that a slice's log replicates: the session table, its VMs' locations, the referrals,
-// the closure, the rate buckets, and the version floor, which is the highest
+// the closure, the addresses, the rate buckets, and the version floor, which is the highest
 // map version that any owner has acted on.
 class ReplicatedTable : private nat::SessionDelegate {
  public:
@@ -37,6 +38,12 @@ class ReplicatedTable : private nat::SessionDelegate {
   ReferralTable& referrals() { return referrals_; }
   const ReferralTable& referrals() const { return referrals_; }
   RateBuckets& rate_buckets() { return rate_buckets_; }
+  AddressTable& addresses() { return addresses_; }
+  const AddressTable& addresses() const { return addresses_; }
+  // Whether `tenant` has dedicated addresses, and this slice has shared ones.
+  bool MustRefer(TenantId tenant) const {
+    return !context_.IsDedicated() && addresses_.HasDedicatedAddresses(tenant);
+  }
   Closure& closure() { return closure_; }
   const Closure& closure() const { return closure_; }
   MapVersion GetVersionFloor() const { return version_floor_; }
@@ -71,6 +78,7 @@ class ReplicatedTable : private nat::SessionDelegate {
   ReferralTable referrals_;
   RateBuckets rate_buckets_;
   Closure closure_{context_};
+  AddressTable addresses_{nat_.table()};
   MapVersion version_floor_ = 0;
   replication::Log* log_ = nullptr;
   SessionObserver* observer_ = nullptr;

@@ -15,12 +15,14 @@
 namespace shardnat::slice {
 
 Slice::Slice(SliceId id, Ipv4Prefix prefix, const Settings& settings, Duration lease, Random random,
-             Time now, SliceOutput& output, nat::FlowEventSink* flow_events, FastSlice& fast_slice)
+             Time now, SliceOutput& output, nat::FlowEventSink* flow_events, FastSlice& fast_slice,
+             store::SliceKind kind)
     : random_(std::move(random)),
       flow_events_(flow_events),
       fast_slice_(fast_slice),
       context_{.id = id,
                .prefix = prefix,
+               .kind = kind,
                .settings = settings,
                .lease = lease,
                .output = output,
@@ -85,6 +87,17 @@ void Slice::SetTenants(const TenantTable& tenants) {
   TenantChanges changes = CompareTenants(old_tenants, tenants_);
   if (changes.have_timeouts_changed) ApplyTimeoutPolicy();
   ownership_->admission().quotas().SetLimits(std::move(changes.limits));
+}
+
+void Slice::SetAddressRecords(const store::ClusterState& state) {
+  AddressRecords& records = context_.address_records;
+  if (records.pools.SharesStorageWith(state.address_pools) &&
+      records.addresses.SharesStorageWith(state.addresses) &&
+      records.tenants.SharesStorageWith(state.tenants)) {
+    return;
+  }
+  records = {state.address_pools, state.addresses, state.tenants};
+  if (ownership_) ownership_->address_policy().HandleClusterChange();
 }
 
 void Slice::SetDefaultTimeouts(const nat::IdleTimeouts& timeouts) {
@@ -156,10 +169,14 @@ uint32_t Slice::GetSessionCount() const { return table_->sessions().GetSessionCo
 SliceStatus Slice::GetStatus() const {
   const bool is_closed =
       ownership_ && table_->closure().IsClosed() && context_.output.MayHaveLostFlows();
+  const nat::PortAllocator& ports = table_->sessions().ports();
   return {.session_count = GetSessionCount(),
           .pending_session_count = table_->nat().logger().GetPendingCount(),
           .waiting_packet_count = ownership_ ? ownership_->queues().GetTotalCount() : 0,
-          .ports = table_->sessions().ports().GetUsage(),
+          .ports = ports.GetUsage(),
+          .port_utilization = context_.IsDedicated() ? ports.GetMaxTenantUtilization()
+                                                     : ports.GetUsage().GetUtilization(),
+          .added_prefixes = GetAddedPrefixes(),
           .referral_count = table_->referrals().GetCount(),
           .closed_duration =
               is_closed ? std::max<Duration>(table_->closure().GetEndTime() - last_poll_time_, 1ms)
@@ -176,6 +193,18 @@ DeletionStep Slice::DeleteSessions(Time now, const SessionFilter& filter, nat::S
 }
 
 replication::LogIndex Slice::GetCommitIndex() const { return ownership_->log().GetCommitIndex(); }
+
+AddressStatus Slice::GetAddressStatus(TenantId tenant, Ipv4Address address) const {
+  AddressStatus status{.is_committed = ownership_ && ownership_->address_policy().IsCommitted(),
+                       .tenant_generation = table_->addresses().GetTenant(tenant).generation,
+                       .drain_generation = table_->addresses().GetDrain(address).generation};
+  const nat::PortAllocator& ports = table_->sessions().ports();
+  for (const Ipv4Address own_address : ports.GetPortSpace().addresses()) {
+    const uint32_t count = ports.CountBoundPorts(own_address);
+    if (count > 0) status.session_counts.emplace_back(own_address, count);
+  }
+  return status;
+}
 
 SessionPage Slice::ListSessions(Time now, const SessionFilter& filter,
                                 nat::SessionId cursor) const {

@@ -26,14 +26,16 @@ class Slice final : public replication::ReplicatedState {
   // `settings` must be valid, and `lease` is the duration of an owner's lease. `output`,
   // `fast_slice` and `flow_events`, which may be null, must outlive the slice.
   Slice(SliceId id, Ipv4Prefix prefix, const Settings& settings, Duration lease, Random random,
-        Time now, SliceOutput& output, nat::FlowEventSink* flow_events, FastSlice& fast_slice);
+        Time now, SliceOutput& output, nat::FlowEventSink* flow_events, FastSlice& fast_slice,
+        store::SliceKind kind = store::SliceKind::kNative);
   ~Slice() override;
 
-  // In every role. The first two are cheap if nothing has changed.
+  // In every role. The first three are cheap if nothing has changed.
 
   // Ignores a null `map` and one with an older version than the current one.
   void SetMap(const placement::MapPointer& map);
   void SetTenants(const TenantTable& tenants);
+  void SetAddressRecords(const store::ClusterState& state);
   void SetLostTimeout(Duration timeout) {
     context_.lost_timeout = std::min<Duration>(timeout, nat::kMaxTimeout);
   }
@@ -70,6 +72,10 @@ class Slice final : public replication::ReplicatedState {
   // Queries, in every role.
   uint32_t GetSessionCount() const;
   SliceStatus GetStatus() const;
+  const std::vector<Ipv4Prefix>& GetAddedPrefixes() const {
+    return table_->addresses().added_prefixes();
+  }
+  AddressStatus GetAddressStatus(TenantId tenant, Ipv4Address address) const;
   // See ReadSessionPage().
   SessionPage ListSessions(Time now, const SessionFilter& filter, nat::SessionId cursor) const;
   // The tenants that hold a port or have had a refusal, sorted by id.

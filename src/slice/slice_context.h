@@ -7,11 +7,20 @@
 #include "slice/refusal_statistics.h"
 #include "slice/settings.h"
 #include "slice/slice_output.h"
+#include "store/cluster_state.h"
 
 namespace shardnat::slice {
 
+// The tables of a store::ClusterState that an AddressPolicy reads.
+struct AddressRecords {
+  store::RecordTable<store::AddressPool> pools;
+  store::RecordTable<store::AddressRecord> addresses;
+  store::RecordTable<store::TenantRecord> tenants;
+};
+
 // What the parts of one slice share. It is local to the process and outlives every ownership.
 struct SliceContext {
+  bool IsDedicated() const { return kind == store::SliceKind::kDedicatedGroup; }
   void CountRefusal(const packet::FlowKey& flow, Refusal reason) {
     refusals.RecordRefusal(flow, reason);
     output.ReportRefusal(flow);
@@ -19,6 +28,7 @@ struct SliceContext {
 
   const SliceId id;
   const Ipv4Prefix prefix;
+  const store::SliceKind kind;
   Settings settings;
   const Duration lease;
   SliceOutput& output;
@@ -30,6 +40,7 @@ struct SliceContext {
   placement::MapPointer map;           // Null until the first map arrives.
   nat::IdleTimeouts longest_timeouts;  // Over all tenants. Current only while the slice is owned.
   Duration lost_timeout{};             // See store::GetLostTimeout().
+  AddressRecords address_records;
 
   RefusalStatistics refusals;
   Counters<Drop> drops;

@@ -9,6 +9,7 @@
 #include "packet/flow_key.h"
 #include "placement/placement_map.h"
 #include "slice/transit_packet.h"
+#include "store/address_records.h"
 
 namespace shardnat::slice {
 
@@ -70,6 +71,8 @@ class SliceOutput {
   // Under map `version` the slice has no session in the sorted `buckets` and can create none. The
   // call is repeated every `release_scan_interval` for the buckets that the map still lists.
   virtual void ReleaseBuckets(MapVersion version, std::span<const placement::Bucket> buckets) = 0;
+  // See store::PlanEmptyAddress(). The call is repeated likewise until the record has changed.
+  virtual void ConfirmEmptyAddress(const store::AddressRecord& /*record*/) {}
 };
 
 }  // namespace shardnat::slice

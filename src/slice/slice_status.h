@@ -21,6 +21,8 @@ struct SliceStatus {
   uint32_t pending_session_count = 0;
   size_t waiting_packet_count = 0;
   nat::PortUsage ports;
+  double port_utilization = 0;  // Of a dedicated group, that of its fullest tenant.
+  std::vector<Ipv4Prefix> added_prefixes;
   size_t referral_count = 0;   // The slice's flows whose sessions are on other slices.
   Duration closed_duration{};  // How long the owner will still create no session, after a reset.
   // Not CounterMaps, because the worker builds this while packets wait.
@@ -29,6 +31,14 @@ struct SliceStatus {
   Counters<packet::FragmentDrop> outbound_fragment_drops;
   Counters<packet::FragmentDrop> inbound_fragment_drops;
   Counters<Activity> activity;
+};
+
+// What an owner knows about one tenant's addresses, and about one shared address.
+struct AddressStatus {
+  bool is_committed = false;  // Every later owner will have these generations, or newer ones.
+  uint64_t tenant_generation = 0;
+  uint64_t drain_generation = 0;
+  std::vector<std::pair<Ipv4Address, uint32_t>> session_counts;  // Of all addresses that have any.
 };
 
 struct SessionInfo {

@@ -70,6 +70,16 @@ def test_generated_client_does_every_operation(cluster, api, traffic, cleanup):
     assert call("deleteHost", id="host-7") == (204, None)
     assert [host["id"] for host in call("listHosts")[1]["hosts"]] == ["host-0", "host-1"]
 
+    address = {"address": "198.18.128.1"}
+    assert call("putPrefix", {"kind": "dedicated"}, address="198.18.128.0", length=30)[0] == 200
+    assert call("putTenantAddress", tenant=9, **address)[1]["pending_slices"] == []
+    assert len(call("putTenantAddresses", {"count": 2}, tenant=9)[1]["addresses"]) == 2
+    assert call("putAddress", {"drained": True}, **address)[0] == 200
+    assert call("getBinding", public=address["address"])[1]["tenant"] == 9
+    assert call("getAddress", **address)[1]["tenant"] == 9
+    assert len(call("listAddresses", tenant=9)[1]["addresses"]) == 2
+    assert call("deleteTenantAddress", tenant=9, **address)[0] == 200
+
     paths = api.send_request("GET", "/v1/openapi.json", token="")[1]["paths"].values()
     assert client.called_operations == {operation["operationId"]
                                         for path in paths for operation in path.values()}

@@ -42,6 +42,7 @@ void AddHandlers(Server& server, server::ShardServer& node) {
   AddCommonHandlers(server, node);
   AddWhoisHandler(server, node);
   AddSessionHandlers(server, node);
+  AddAddressHandler(server, node);
   AddTenantHandlers(server, node);
 }
 

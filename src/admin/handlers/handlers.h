@@ -19,6 +19,7 @@ void AddEventHandler(Server& server, server::NodeServer& node);
 void AddVmHandlers(Server& server, server::HostServer& node);
 void AddWhoisHandler(Server& server, server::ShardServer& node);
 void AddSessionHandlers(Server& server, server::ShardServer& node);
+void AddAddressHandler(Server& server, server::ShardServer& node);
 void AddTenantHandlers(Server& server, server::ShardServer& node);
 
 }  // namespace shardnat::admin

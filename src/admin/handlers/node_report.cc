@@ -101,8 +101,11 @@ json BuildSliceReport(const shard::HostedSliceStatus& hosted) {
   const replication::ReplicaStatus& replica = hosted.replica;
   const store::SliceRecord& record = replica.record;
   const nat::PortUsage& ports = hosted.slice.ports;
+  std::vector<std::string> prefixes = {ToString(record.prefix)};
+  for (const Ipv4Prefix prefix : hosted.slice.added_prefixes) prefixes.push_back(ToString(prefix));
   return {{"id", record.id},
           {"prefix", ToString(record.prefix)},
+          {"prefixes", prefixes},
           {"kind", GetName(record.kind)},
           {"native_shard", ToString(record.native_shard)},
           {"owner", ToString(record.owner.shard)},
@@ -121,7 +124,7 @@ json BuildSliceReport(const shard::HostedSliceStatus& hosted) {
           {"referral_count", hosted.slice.referral_count},
           {"closed_seconds",
            std::chrono::ceil<std::chrono::seconds>(hosted.slice.closed_duration).count()},
-          {"port_utilization", ports.GetUtilization()},
+          {"port_utilization", hosted.slice.port_utilization},
           {"ports",
            {{"total", ports.total_count},
             {"bound", ports.bound_count},

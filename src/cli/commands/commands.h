@@ -15,6 +15,7 @@ void AddDashboardCommand(CLI::App& root);
 void AddNodeCommands(CLI::App& root);
 void AddShardCommands(CLI::App& root);
 void AddSliceResetCommand(CLI::App& root);
+void AddAddressCommands(CLI::App& root);
 void AddTenantCommands(CLI::App& root);
 void AddSessionListCommand(CLI::App& root);
 void AddWhoisCommand(CLI::App& root);

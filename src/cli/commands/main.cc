@@ -13,6 +13,7 @@ void AddAllCommands(CLI::App& root) {
   AddNodeCommands(root);
   AddShardCommands(root);
   AddSliceResetCommand(root);
+  AddAddressCommands(root);
   AddTenantCommands(root);
   AddSessionListCommand(root);
   AddWhoisCommand(root);

@@ -7,6 +7,8 @@
 #include "cli/format.h"
 #include "cli/table.h"
 #include "flowlog/wall_time.h"
+#include "operations/address_actions.h"
+#include "operations/address_list.h"
 #include "operations/whois.h"
 
 namespace shardnat::cli {
@@ -15,7 +17,7 @@ namespace {
 using nlohmann::json;
 
 struct WhoisOptions {
-  Endpoint public_endpoint;
+  operations::WhoisSubject subject;
   std::optional<std::string> time;
 };
 
@@ -28,6 +30,12 @@ absl::StatusOr<std::string> ValidateTime(std::string_view text) {
 std::string FormatAnswer(const json& answer) {
   const auto get_text = [&](const char* key) { return FormatField(answer, key, ""); };
   if (answer.at("tenant").is_null()) return get_text("public") + ": " + get_text("result");
+  if (answer.at("vm").is_null()) {
+    Table table({"PUBLIC", "TENANT", "RESULT", "ALLOCATED", "RELEASED"});
+    table.AddRow({get_text("public"), get_text("tenant"), get_text("result"),
+                  get_text("start_time"), get_text("end_time")});
+    return table.Format();
+  }
   Table table({"PUBLIC", "TENANT", "VM", "PROTOCOL", "INSIDE", "REMOTE", "START", "END"});
   table.AddRow({get_text("public"), get_text("tenant"), get_text("vm"), get_text("protocol"),
                 get_text("inside_address") + ":" + get_text("inside_port"), get_text("remote"),
@@ -38,10 +46,12 @@ std::string FormatAnswer(const json& answer) {
 absl::Status RunWhois(const Context& context, const WhoisOptions& options) {
   ASSIGN_OR_RETURN(const auto client, operations::OperatorClient::Open(context.state_directory));
   json answer;
-  if (options.time) {
-    ASSIGN_OR_RETURN(answer, FindPastBinding(*client, options.public_endpoint, *options.time));
+  if (const auto* address = std::get_if<Ipv4Address>(&options.subject)) {
+    ASSIGN_OR_RETURN(const store::ClusterStatePointer state, ReadAddressState(*client));
+    ASSIGN_OR_RETURN(answer, operations::FindAddressHolder(*state, *address, options.time));
   } else {
-    answer = FindCurrentBinding(*client, options.public_endpoint);
+    ASSIGN_OR_RETURN(answer,
+                     FindBinding(*client, std::get<Endpoint>(options.subject), options.time));
   }
   context.PrintResult(answer, FormatAnswer(answer));
   const auto reasons = answer.at("reasons").get<std::vector<std::string>>();
@@ -56,8 +66,8 @@ void AddWhoisCommand(CLI::App& root) {
   CLI::App& command = AddCommand(
       GetSessionGroup(root), "whois", "Show which tenant and VM use or used a public endpoint",
       [options](const Context& context) { return RunWhois(context, *options); });
-  AddParsedOption(command, "PUBLIC", options->public_endpoint, ParseEndpoint,
-                  "The public ADDRESS:PORT")
+  AddParsedOption(command, "PUBLIC", options->subject, operations::ParseWhoisSubject,
+                  "The public ADDRESS:PORT, or a dedicated ADDRESS")
       ->required();
   AddParsedOption(command, "--at", options->time, ValidateTime,
                   "Search the flow logs for this time: RFC 3339, such as 2025-01-31T12:00:00Z, or "

@@ -1,0 +1,364 @@
+// Dedicated addresses, added shared addresses, and the drain of one address.
+
+#include <set>
+
+#include "sim/scenarios/scenario.h"
+#include "store/actions.h"
+#include "store/address_queries.h"
+#include "store/queries.h"
+
+namespace shardnat::sim {
+namespace {
+
+using store::AddressState;
+using store::SliceKind;
+
+constexpr TenantId kFirstTenant{1};
+constexpr TenantId kSecondTenant{2};
+constexpr int kPortsPerAddress = 64;
+constexpr Duration kSessionLifetime = 20s;
+constexpr size_t kServerCount = 16;
+
+Options GetOptions() {
+  Options options{.shard_count = 5, .map_delay = 3s};
+  UseShortTimers(options);
+  SetPortCount(options, kPortsPerAddress);
+  options.shard.slice.nat.timeouts.tcp_established = kSessionLifetime;
+  return options;
+}
+
+class AddressScenario : public Scenario {
+ public:
+  using Flows = std::vector<const Flow*>;
+
+  explicit AddressScenario(const Options& options = GetOptions()) : Scenario(options) {}
+
+  // Adds a /32, and returns its address.
+  Ipv4Address AddAddress(SliceKind kind = SliceKind::kDedicatedGroup) {
+    const Ipv4Address address = Ipv4Address::FromOctets(198, 19, 0, added_count_++);
+    EXPECT_TRUE(administrator().AddAddresses({address}, kind, /*shard_limit=*/2).ok());
+    EXPECT_TRUE(WaitUntilHealthy());
+    return address;
+  }
+  Ipv4Address AddAndAllocate(TenantId tenant = kFirstTenant) {
+    AddAddress();
+    const Ipv4Address address = administrator().AllocateAddress(tenant).value();
+    WaitForCommits();
+    return address;
+  }
+  void WaitForCommits() {
+    EXPECT_TRUE(RunUntil([&] { return address_checker().AreChangesCommitted(); }, 3s));
+  }
+
+  SliceId GetGroup(Ipv4Address address) {
+    return FindSliceOfAddress(*store().state(), address)->id;
+  }
+  AddressState GetState(Ipv4Address address) {
+    const store::ClusterState& state = *store().state();
+    return GetAddressState(state, *FindSliceOfAddress(state, address),
+                           GetAddressRecord(state, address));
+  }
+  bool WaitForState(Ipv4Address address, AddressState state, Duration timeout) {
+    return RunUntil([&] { return GetState(address) == state; }, timeout, 10ms);
+  }
+
+  // Opens one flow to each server, and expects each to be established by its first packet.
+  Flows ConnectFlows(TenantId tenant = kFirstTenant, size_t count = kServerCount) {
+    Flows flows;
+    for (size_t index = 0; index < count; ++index) {
+      flows.push_back(&ConnectFlow(
+          {.vm = GetVm(ToNumber(tenant), index % 2), .remote = {GetServerAddress(index), 443}}));
+      EXPECT_TRUE(flows.back()->is_established) << ToString(*flows.back());
+    }
+    return flows;
+  }
+  void AuditFlows(const Flows& flows) {
+    for (const Flow* flow : flows) EXPECT_TRUE(AuditFlow(*flow)) << ToString(*flow);
+  }
+  void CloseFlows(const Flows& flows) {
+    for (const Flow* flow : flows) traffic().CloseFlow(*flow, Side::kVm);
+  }
+  // The shard learns no tenant's record from its watch or from the exchange of records.
+  void FreezeTenants(Node shard) {
+    HoldWatch(shard);
+    const auto has_tenant_records = [](const Message& message) {
+      return std::ranges::any_of(ParseFrames(message.datagram), [](const Frame& frame) {
+        return frame.type == FrameType::kTenantRecords ||
+               (frame.type == FrameType::kSliceMessage &&
+                LoadUnaligned<tunnel::TopicHeader>(frame.body.data()).topic ==
+                    tunnel::Topic::kTenantRecords);
+      });
+    };
+    network().DropMessages({.from = {kAllShards, kAllRouters},
+                            .to = {shard},
+                            .channel = Channel::kDatagram,
+                            .filter = has_tenant_records});
+  }
+  void LoseSlice(SliceId slice) {
+    const std::array shards = {GetOwner(slice), GetBuddy(slice)};
+    for (const Node shard : shards) cluster().CrashNode(shard);
+    for (const Node shard : shards) cluster().StartNode(shard);
+    EXPECT_TRUE(WaitForFailback());
+    EXPECT_EQ(GetSlice(slice).reset_count, 1);
+  }
+  uint64_t CountRefusals(const std::string& reason) {
+    return cluster().GetCounter(kAllShards, "shard.refused." + reason);
+  }
+
+ private:
+  uint8_t added_count_ = 0;
+};
+
+std::set<Ipv4Address> ListAddresses(const AddressScenario::Flows& flows) {
+  std::set<Ipv4Address> addresses;
+  for (const Flow* flow : flows)
+    addresses.insert(flow->public_endpoint.value_or(Endpoint()).address);
+  return addresses;
+}
+
+TEST(AddressTest, NewFlowsFollowAnAllocationAndAReleaseAndOldOnesKeepTheirAddresses) {
+  AddressScenario scenario;
+  const auto shared_flows = scenario.ConnectFlows();
+  const Ipv4Address address = scenario.AddAndAllocate();
+  const auto dedicated_flows = scenario.ConnectFlows();
+  EXPECT_EQ(ListAddresses(dedicated_flows), std::set{address});
+  EXPECT_FALSE(ListAddresses(scenario.ConnectFlows(kSecondTenant)).contains(address));
+
+  ASSERT_TRUE(scenario.administrator().ReleaseAddress(address).ok());
+  scenario.WaitForCommits();
+  EXPECT_FALSE(ListAddresses(scenario.ConnectFlows()).contains(address));
+  EXPECT_FALSE(scenario.WaitForState(address, AddressState::kFree, 5s));
+  scenario.AuditFlows(shared_flows);
+  scenario.AuditFlows(dedicated_flows);
+
+  scenario.CloseFlows(dedicated_flows);
+  ASSERT_TRUE(scenario.WaitForState(address, AddressState::kFree, 5s));
+  EXPECT_EQ(scenario.administrator().AllocateAddress(kSecondTenant).value(), address);
+  scenario.WaitForCommits();
+  EXPECT_EQ(ListAddresses(scenario.ConnectFlows(kSecondTenant)), std::set{address});
+}
+
+TEST(AddressTest, LaterBlockOfAGroupSurvivesACrashADrainAndARemoval) {
+  AddressScenario scenario;
+  scenario.AddAndAllocate(kSecondTenant);
+  scenario.AddAndAllocate(kSecondTenant);
+  const Ipv4Address address = scenario.AddAndAllocate();
+  const SliceId group = scenario.GetGroup(address);
+  ASSERT_FALSE(scenario.GetSlice(group).prefix.Contains(address));
+  const Node native = scenario.GetOwner(group);
+  const FlowSpec spec = scenario.PlaceOnSlice({scenario.GetVm()}, SliceId{4});
+  const Flow& flow = scenario.ConnectFlow(spec);
+
+  scenario.cluster().CrashNode(native);
+  ASSERT_TRUE(scenario.WaitUntilHealthy());
+  EXPECT_TRUE(scenario.AuditFlow(flow));
+  scenario.cluster().StartNode(native);
+  ASSERT_TRUE(scenario.WaitForFailback());
+  ASSERT_EQ(scenario.GetOwner(group), native);
+
+  ASSERT_TRUE(scenario.administrator().DrainShard(native).ok());
+  ASSERT_TRUE(scenario.RunUntil(
+      [&] { return IsDrained(*scenario.store().state(), native.ToShardId()); }, 10s, 10ms));
+  ASSERT_TRUE(scenario.administrator().RemoveShard(native).ok());
+  scenario.RunFor(2s);
+  scenario.cluster().CrashNode(native);
+  EXPECT_TRUE(scenario.AuditFlow(flow));
+  EXPECT_EQ(ListAddresses(scenario.ConnectFlows()), std::set{address});
+}
+
+TEST(AddressTest, FullAddressRefusesUnderItsOwnReasonUntilTheTenantHasAnother) {
+  AddressScenario scenario;
+  const Ipv4Address address = scenario.AddAndAllocate();
+  EXPECT_EQ(ListAddresses(scenario.ConnectFlows(kFirstTenant, kPortsPerAddress)),
+            std::set{address});
+  EXPECT_EQ(scenario.ConnectFlow({scenario.GetVm()}).refusal_count, 1);
+  EXPECT_EQ(scenario.CountRefusals("dedicated_ports_exhausted"), 1);
+  EXPECT_EQ(scenario.CountRefusals("ports_exhausted"), 0);
+
+  const Ipv4Address second = scenario.AddAndAllocate();
+  ASSERT_NE(scenario.GetGroup(second), scenario.GetGroup(address));
+  EXPECT_EQ(ListAddresses(scenario.ConnectFlows()), std::set{second});
+}
+
+TEST(AddressTest, SessionCapCountsSharedAndDedicatedSessions) {
+  AddressScenario scenario;
+  scenario.administrator().SetTenantSettings(kFirstTenant, {.session_cap = 10});
+  scenario.RunFor(500ms);
+  scenario.ConnectFlows(kFirstTenant, 4);
+  scenario.AddAndAllocate();
+  scenario.ConnectFlows(kFirstTenant, 6);
+  EXPECT_EQ(scenario.ConnectFlow({scenario.GetVm()}).refusal_count, 1);
+  EXPECT_EQ(scenario.CountRefusals("session_cap"), 1);
+}
+
+TEST(AddressTest, HomeKeepsTheAllocationWhenAStaleBuddyTakesOver) {
+  AddressScenario scenario;
+  constexpr SliceId kHome{3};
+  const Node owner = scenario.GetOwner(kHome);
+  const Node buddy = scenario.GetBuddy(kHome);
+  const Ipv4Address address = scenario.AddAddress();
+  scenario.RunFor(100ms);
+  scenario.FreezeTenants(buddy);
+  ASSERT_TRUE(scenario.administrator().AllocateAddress(kFirstTenant).ok());
+  scenario.RunFor(100ms);
+  EXPECT_FALSE(scenario.address_checker().AreChangesCommitted());  // The buddy owns a slice too.
+  scenario.cluster().CrashNode(owner);
+  ASSERT_TRUE(scenario.WaitUntilHealthy());
+  ASSERT_EQ(scenario.GetOwner(kHome), buddy);
+  const Flow& flow = scenario.ConnectFlow(scenario.PlaceOnSlice({scenario.GetVm()}, kHome));
+  EXPECT_EQ(ListAddresses({&flow}), std::set{address});
+}
+
+TEST(AddressTest, GroupAndHomeSettleADisagreementWithoutTheStore) {
+  for (const bool is_group_stale : {false, true}) {
+    AddressScenario scenario;
+    constexpr SliceId kHome{3};
+    const FlowSpec spec = scenario.PlaceOnSlice({scenario.GetVm()}, kHome);
+    const Ipv4Address address = is_group_stale ? scenario.AddAddress() : scenario.AddAndAllocate();
+    scenario.RunFor(100ms);
+    scenario.FreezeTenants(scenario.GetOwner(is_group_stale ? scenario.GetGroup(address) : kHome));
+    ASSERT_TRUE(is_group_stale ? scenario.administrator().AllocateAddress(kFirstTenant).ok()
+                               : scenario.administrator().ReleaseAddress(address).ok());
+    scenario.RunFor(100ms);
+    const Flow& flow = scenario.ConnectFlow(spec);
+    ASSERT_TRUE(flow.is_established);
+    EXPECT_EQ(flow.public_endpoint->address == address, is_group_stale);
+  }
+}
+
+TEST(AddressTest, OldReferralToASharedSliceOpensNoSessionAfterAnAllocation) {
+  AddressScenario scenario;
+  FlowSpec spec = scenario.PlaceOnSlice({scenario.GetVm()}, SliceId{3});
+  const Flow* referred = nullptr;
+  while (referred == nullptr || scenario.GetSlice(*referred).id == SliceId{3}) {
+    referred = &scenario.ConnectFlow(spec);
+  }
+  const Ipv4Address address = scenario.AddAndAllocate();
+  scenario.traffic().CloseFlow(*referred, Side::kVm);
+  scenario.RunFor(10ms);
+  spec.inside_port = referred->key.inside.port;
+  EXPECT_EQ(ListAddresses({&scenario.ConnectFlow(spec)}), std::set{address});
+}
+
+TEST(AddressTest, SharedSessionThatRemainsForALeaseGivesItsSuccessorNoSharedAddress) {
+  AddressScenario scenario;
+  FlowSpec spec = scenario.PlaceOnSlice({scenario.GetVm()}, SliceId{3});
+  const Flow& flow = scenario.ConnectFlow(spec);
+  const Ipv4Address address = scenario.AddAndAllocate();
+  scenario.cluster().PauseNode(scenario.GetOwner(SliceId{3}));
+  ASSERT_TRUE(scenario.WaitUntilHealthy());
+  scenario.CloseFlows({&flow});
+  scenario.RunFor(10ms);
+  spec.inside_port = flow.key.inside.port;
+  EXPECT_EQ(scenario.ConnectFlow(spec).refusal_count, 1);
+  EXPECT_EQ(scenario.CountRefusals("dedicated_ports_exhausted"), 1);
+  scenario.RunFor(2 * kSessionLifetime);
+  EXPECT_EQ(ListAddresses({&scenario.ConnectFlow(spec)}), std::set{address});
+}
+
+TEST(AddressTest, LostGroupRefusesItsTenantsAndKeepsItsAddressesUntilItIsReopened) {
+  AddressScenario scenario;
+  const Ipv4Address address = scenario.AddAndAllocate();
+  const SliceId group = scenario.GetGroup(address);
+  scenario.ConnectFlows();
+  scenario.LoseSlice(group);
+  EXPECT_EQ(scenario.ConnectFlow({scenario.GetVm()}).refusal_count, 1);
+  EXPECT_EQ(scenario.CountRefusals("dedicated_ports_exhausted"), 1);
+
+  const Ipv4Address second = scenario.AddAndAllocate();
+  EXPECT_EQ(ListAddresses(scenario.ConnectFlows()), std::set{second});
+  ASSERT_TRUE(scenario.administrator().ReleaseAddress(address).ok());
+  EXPECT_FALSE(scenario.WaitForState(address, AddressState::kFree, 8s));
+  ASSERT_TRUE(scenario.administrator().ReopenSlice(group).ok());
+  EXPECT_TRUE(scenario.WaitForState(address, AddressState::kFree, 3s));
+}
+
+TEST(AddressTest, LostHomeRecoversItsReferralsAndTheAllocation) {
+  AddressScenario scenario;
+  const Ipv4Address address = scenario.AddAndAllocate();
+  constexpr SliceId kHome{3};
+  const FlowSpec spec = scenario.PlaceOnSlice({scenario.GetVm()}, kHome);
+  const Flow& flow = scenario.ConnectFlow(spec);
+  scenario.LoseSlice(kHome);
+  EXPECT_TRUE(scenario.AuditFlow(flow));
+  EXPECT_EQ(ListAddresses({&scenario.ConnectFlow(spec)}), std::set{address});
+}
+
+TEST(AddressTest, AllocationOutlivesTheLossOfTheStore) {
+  AddressScenario scenario;
+  const Ipv4Address address = scenario.AddAndAllocate();
+  const auto flows = scenario.ConnectFlows();
+  scenario.store().RestoreBackup({});
+  EXPECT_EQ(ListAddresses(scenario.ConnectFlows()), std::set{address});
+  scenario.RunFor(2s);
+  EXPECT_EQ(scenario.GetState(address), AddressState::kActive);
+  EXPECT_FALSE(scenario.administrator().AllocateAddress(kSecondTenant).ok());
+  scenario.AuditFlows(flows);
+}
+
+TEST(AddressTest, AddressIsNotFreedWhileADeposedOwnerMayTranslateIt) {
+  Options options = GetOptions();
+  options.shard.replication.lease = 4s;
+  nat::Settings& nat = options.shard.slice.nat;
+  nat.port_quarantine = nat.port_quarantine_same_remote = 6s;
+  AddressScenario scenario(options);
+  const Ipv4Address address = scenario.AddAndAllocate();
+  const SliceId group = scenario.GetGroup(address);
+  const Node owner = scenario.GetOwner(group);
+  const auto flows = scenario.ConnectFlows();
+  scenario.cluster().PauseNode(owner);
+  ASSERT_TRUE(scenario.WaitUntilHealthy());
+  scenario.CloseFlows(flows);
+  ASSERT_TRUE(scenario.administrator().ReleaseAddress(address).ok());
+  ASSERT_TRUE(scenario.WaitForState(address, AddressState::kFree, 2 * kSessionLifetime));
+  EXPECT_FALSE(scenario.cluster().GetReplicaStatus(owner, group)->may_translate);
+}
+
+TEST(AddressTest, AddedSharedAddressesTakeFlowsAndOutliveTheirShard) {
+  AddressScenario scenario;
+  const auto old_flows = scenario.ConnectFlows();
+  const Ipv4Address address = scenario.AddAddress(SliceKind::kSharedGroup);
+  const SliceId group = scenario.GetGroup(address);
+  const Flow& flow = scenario.ConnectFlow(scenario.PlaceOnSlice({scenario.GetVm()}, group));
+  EXPECT_EQ(ListAddresses({&flow}), std::set{address});
+  scenario.AuditFlows(old_flows);
+
+  scenario.CloseFlows(old_flows);
+  const Node native = scenario.GetOwner(group);
+  ASSERT_TRUE(scenario.administrator().DrainShard(native).ok());
+  EXPECT_TRUE(scenario.RunUntil(
+      [&] { return IsDrained(*scenario.store().state(), native.ToShardId()); }, 10s, 10ms));
+  EXPECT_TRUE(scenario.AuditFlow(flow));
+}
+
+TEST(AddressTest, DrainedAddressKeepsItsSessionsAndGetsNoNewFlowAcrossACrash) {
+  for (const int address_count : {1, 2}) {
+    Options options = GetOptions();
+    options.addresses_per_slice = address_count;
+    AddressScenario scenario(options);
+    const FlowSpec spec = scenario.PlaceOnSlice({scenario.GetVm()}, SliceId{3});
+    const Flow& flow = scenario.ConnectFlow(spec);
+    const Ipv4Address address = flow.public_endpoint->address;
+    scenario.HoldWatch(scenario.GetBuddy(SliceId{3}));
+    ASSERT_TRUE(scenario.administrator().DrainAddress(address, true).ok());
+    scenario.WaitForCommits();
+    const Node owner = scenario.GetOwner(SliceId{3});
+    scenario.cluster().CrashNode(owner);
+    ASSERT_TRUE(scenario.WaitUntilHealthy());
+    const Flow& later = scenario.ConnectFlow(spec);
+    ASSERT_TRUE(later.is_established);
+    EXPECT_NE(later.public_endpoint->address, address);
+
+    scenario.network().RemoveAllRules();
+    EXPECT_FALSE(scenario.WaitForState(address, AddressState::kDrained, 3s));
+    EXPECT_TRUE(scenario.AuditFlow(flow));
+    scenario.CloseFlows({&flow});
+    EXPECT_TRUE(scenario.WaitForState(address, AddressState::kDrained, 2 * kSessionLifetime));
+    ASSERT_TRUE(scenario.administrator().DrainAddress(address, false).ok());
+    scenario.WaitForCommits();
+    EXPECT_EQ(ListAddresses({&scenario.ConnectFlow(spec)}), std::set{address});
+  }
+}
+
+}  // namespace
+}  // namespace shardnat::sim
