@@ -36,6 +36,33 @@ TEST(SessionLifetimeTest, TrafficInEitherDirectionKeepsASessionOnBothReplicas) {
   for (const Flow& flow : sim.traffic().flows()) EXPECT_TRUE(sim.AuditFlow(flow));
 }
 
+TEST(SessionLifetimeTest, BuddyLearnsAtOnceThatAnUnreachableVmHasReturned) {
+  Options options;
+  UseShortTimers(options);
+  options.shard.slice.nat.timeouts.udp = 8s;
+  Scenario sim(options);
+  const Flow& flow = sim.ConnectFlow(sim.PlaceOnSlice({sim.GetVm(), Protocol::kUdp}, kSlice));
+  const auto queries =
+      sim.network().DropMessages({.to = {kAllHosts}, .filter = [](const Message& message) {
+                                    return !GetTunneledPacket(message.datagram).empty();
+                                  }});
+  const auto is_unreachable = [&] {
+    sim.traffic().SendPacket(flow, Side::kServer);
+    return sim.cluster().GetCounter(kAllShards, "shard.dropped.inbound_without_session") > 0;
+  };
+  ASSERT_TRUE(sim.RunUntil(is_unreachable, 20s, 100ms));
+  // The notice of the coming expiry gives the buddy that verdict.
+  const auto get_idle_duration = [&] {
+    return sim.cluster().ListSessions(sim.GetOwner(kSlice), kSlice).at(0).idle_duration;
+  };
+  ASSERT_TRUE(sim.RunUntil([&] { return get_idle_duration() > 7800ms; }, 8s, 10ms));
+  sim.network().RemoveRule(queries);
+  sim.traffic().SendPacket(flow, Side::kVm);
+  sim.RunFor(60ms);  // The router then has no copy of that packet.
+  sim.cluster().CrashNode(sim.GetOwner(kSlice));
+  EXPECT_TRUE(sim.ProbeFlow(flow, Side::kServer));
+}
+
 TEST(SessionLifetimeTest, FlowLivesForTwoIdleHoursAndIsResetAfterTheTimeout) {
   Scenario sim(GetLongRunOptions());
   const Flow& survivor = sim.ConnectFlow({sim.GetVm()});
