@@ -3,7 +3,9 @@
 #include <bpf/bpf.h>
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
+#include "base/number.h"
 #include "base/status.h"
 #include "base/time.h"
 #include "os/system_error.h"
@@ -15,27 +17,46 @@ bool IsReady(const std::shared_future<absl::Status>& chunk, Duration timeout = 0
   return chunk.wait_for(timeout) == std::future_status::ready;
 }
 
+// Returns addresses for all chunks, which read as zero bytes.
+absl::StatusOr<MutableBytes> ReserveAddresses(const ChunkedArray::Layout& layout) {
+  const size_t size = layout.GetChunkCount() * layout.GetChunkByteCount();
+  void* memory = mmap(nullptr, size, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  RETURN_IF_ERROR(os::CheckSystemCall(memory == MAP_FAILED ? -1 : 0,
+                                      "cannot reserve {} bytes for a BPF array", size));
+  madvise(memory, size, MADV_DONTDUMP);
+  return MutableBytes(static_cast<uint8_t*>(memory), size);
+}
+
+// Fails if the map of `descriptor` is smaller than a chunk.
+absl::Status MapChunk(MutableBytes memory, const ChunkedArray::Layout& layout, uint32_t chunk_index,
+                      int descriptor, int protection) {
+  const size_t size = layout.GetChunkByteCount();
+  const void* chunk = mmap(&memory[chunk_index * size], size, protection,
+                           MAP_SHARED | MAP_FIXED | MAP_POPULATE, descriptor, 0);
+  return os::CheckSystemCall(chunk == MAP_FAILED ? -1 : 0, "cannot map chunk {} of a BPF array",
+                             chunk_index);
+}
+
 }  // namespace
 
-ChunkedArray::ChunkedArray(const Object& object, const char* map_name, Layout layout)
+ChunkedArray::ChunkedArray(const Object* object, const char* map_name, Layout layout,
+                           std::filesystem::path pin_directory)
     : object_(object),
       map_name_(map_name),
       layout_(layout),
-      chunks_((layout.entry_count - 1) / layout.entries_per_chunk + 1) {}
+      pin_directory_(std::move(pin_directory)),
+      chunks_(layout.GetChunkCount()) {}
 
-absl::StatusOr<std::unique_ptr<ChunkedArray>> ChunkedArray::Create(Object& object,
-                                                                   const char* map_name,
-                                                                   Layout layout) {
-  std::unique_ptr<ChunkedArray> array(new ChunkedArray(object, map_name, layout));
-  const size_t size = array->chunks_.size() * array->GetChunkByteCount();
-  void* memory = mmap(nullptr, size, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  RETURN_IF_ERROR(os::CheckSystemCall(memory == MAP_FAILED ? -1 : 0,
-                                      "cannot reserve {} bytes for the BPF array {}", size,
-                                      map_name));
-  array->memory_ = {static_cast<uint8_t*>(memory), size};
+absl::StatusOr<std::unique_ptr<ChunkedArray>> ChunkedArray::Create(
+    Object* object, const char* map_name, Layout layout, std::filesystem::path pin_directory) {
+  std::unique_ptr<ChunkedArray> array(
+      new ChunkedArray(object, map_name, layout, std::move(pin_directory)));
+  ASSIGN_OR_RETURN(array->memory_, ReserveAddresses(layout));
   ASSIGN_OR_RETURN(array->template_map_, array->CreateChunkMap());
-  object.SetEntryCount(map_name, array->chunks_.size());
-  object.SetInnerMapTemplate(map_name, array->template_map_.Get());
+  if (object != nullptr) {
+    object->SetEntryCount(map_name, layout.GetChunkCount());
+    object->SetInnerMapTemplate(map_name, array->template_map_.Get());
+  }
   return array;
 }
 
@@ -50,7 +71,7 @@ absl::StatusOr<os::FileDescriptor> ChunkedArray::CreateChunkMap() const {
                                         layout_.entry_size, layout_.entries_per_chunk, &options);
   RETURN_IF_ERROR(os::CheckSystemCall(
       descriptor, "cannot allocate {} bytes for the BPF array {}, which needs CAP_BPF",
-      GetChunkByteCount(), map_name_));
+      layout_.GetChunkByteCount(), map_name_));
   return os::FileDescriptor(descriptor);
 }
 
@@ -61,14 +82,17 @@ absl::Status ChunkedArray::AddChunk(uint32_t chunk_index) const {
     ASSIGN_OR_RETURN(new_map, CreateChunkMap());
   }
   const int descriptor = (chunk_index == 0 ? template_map_ : new_map).Get();
-  const void* memory =
-      mmap(&memory_[chunk_index * GetChunkByteCount()], GetChunkByteCount(), PROT_READ | PROT_WRITE,
-           MAP_SHARED | MAP_FIXED | MAP_POPULATE, descriptor, 0);
-  RETURN_IF_ERROR(os::CheckSystemCall(memory == MAP_FAILED ? -1 : 0,
-                                      "cannot map chunk {} of the BPF array {}", chunk_index,
-                                      map_name_));
+  RETURN_IF_ERROR(MapChunk(memory_, layout_, chunk_index, descriptor, PROT_READ | PROT_WRITE));
+  if (!pin_directory_.empty()) {
+    const std::filesystem::path path =
+        pin_directory_ / fmt::format("{}-{}", map_name_, chunk_index);
+    unlink(path.c_str());  // An earlier attempt may have failed after this step.
+    RETURN_IF_ERROR(
+        os::CheckSystemCall(bpf_obj_pin(descriptor, path.c_str()), "cannot pin {}", path.native()));
+  }
+  if (object_ == nullptr) return absl::OkStatus();
   return os::CheckSystemCall(
-      bpf_map_update_elem(object_.GetMapDescriptor(map_name_), &chunk_index, &descriptor, BPF_ANY),
+      bpf_map_update_elem(object_->GetMapDescriptor(map_name_), &chunk_index, &descriptor, BPF_ANY),
       "cannot give chunk {} of the BPF array {} to the program", chunk_index, map_name_);
 }
 
@@ -90,13 +114,36 @@ bool ChunkedArray::ProvideEntry(uint32_t index) {
     StartChunk(chunk_index + 1);
   }
   // An update of an array of maps is visible at once, and then waits for an RCU grace period.
-  for (Duration timeout = 0s; !IsReady(chunk, timeout); timeout = kPollInterval) {
+  for (Duration timeout = 0s; object_ != nullptr && !IsReady(chunk, timeout);
+       timeout = kPollInterval) {
     uint32_t map_id = 0;
-    if (bpf_map_lookup_elem(object_.GetMapDescriptor(map_name_), &chunk_index, &map_id) == 0)
+    if (bpf_map_lookup_elem(object_->GetMapDescriptor(map_name_), &chunk_index, &map_id) == 0)
       return true;
   }
   if (!chunk.get().ok()) spdlog::error("{}", std::string(chunk.get().message()));
   return chunk.get().ok();
 }
+
+absl::StatusOr<std::unique_ptr<PinnedChunks>> PinnedChunks::Map(
+    const std::filesystem::path& pin_directory, std::string_view map_name,
+    ChunkedArray::Layout layout) {
+  ASSIGN_OR_RETURN(const MutableBytes memory, ReserveAddresses(layout));
+  std::unique_ptr<PinnedChunks> chunks(new PinnedChunks(memory));
+  const std::string prefix = fmt::format("{}-", map_name);
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(pin_directory, error)) {
+    const std::string name = entry.path().filename();
+    if (!name.starts_with(prefix)) continue;
+    const auto chunk_index = ParseNumber<uint32_t>(name.substr(prefix.size()));
+    if (!chunk_index || *chunk_index >= layout.GetChunkCount()) continue;
+    const os::FileDescriptor map(bpf_obj_get(entry.path().c_str()));
+    RETURN_IF_ERROR(os::CheckSystemCall(map.Get(), "cannot open {}", entry.path().native()));
+    RETURN_IF_ERROR(MapChunk(memory, layout, *chunk_index, map.Get(), PROT_READ));
+  }
+  if (!error) return chunks;
+  return MakeFailedPrecondition("cannot list {}: {}", pin_directory.native(), error.message());
+}
+
+PinnedChunks::~PinnedChunks() { munmap(memory_.data(), memory_.size()); }
 
 }  // namespace shardnat::bpf

@@ -1,6 +1,7 @@
 #include "fastpath/table_set.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/status.h"
 
@@ -53,6 +54,14 @@ uint32_t GetSessionEntryCount(const Config& config) {
   return chunks_per_worker * kSize * config.worker_count;
 }
 
+uint32_t GetBlockCount(const Config& config) {
+  // From 256 MiB to 2 GiB of addresses for each part, which is far more than its quarantines need.
+  const uint32_t part_size =
+      std::clamp(std::bit_ceil(config.session_capacity / config.worker_count / 4), 1U << 16,
+                 kMaxBlocksPerWorker);
+  return part_size * (config.worker_count + 1);
+}
+
 Settings MakeSettings(const Config& config, Random& random) {
   return {.index = {{random(), random() | 1}, GetBucketsPerWorker(config), config.worker_count},
           .max_packet_age_ns = static_cast<uint64_t>(config.max_packet_age.count()),
@@ -79,6 +88,15 @@ nat::SessionMemory TableSet::GetSessionMemory() const {
   return {GetTable<Session>(), GetTable<IndexBucket>(), settings().index,
           settings().session_capacity / settings().worker_count,
           [tables = *this](uint32_t index) { return tables.ProvideEntry<Session>(index); }};
+}
+
+nat::BlockMemory TableSet::GetBlockMemory(std::optional<uint32_t> worker_index) const {
+  const std::span<nat::Block> blocks = GetTable<nat::Block>();
+  const size_t count = blocks.size() / (settings().worker_count + 1);
+  const size_t offset = worker_index ? (*worker_index + 1) * count : 0;
+  return {blocks.subspan(offset, count), [tables = *this, offset](uint32_t index) {
+            return tables.ProvideEntry<nat::Block>(offset + index);
+          }};
 }
 
 uint64_t TableSet::ReadCounter(Counter counter) const {

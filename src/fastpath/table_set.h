@@ -16,6 +16,11 @@
 
 namespace shardnat::fastpath {
 
+template <>
+inline constexpr uint32_t kChunkSize<nat::Block> = 256;
+
+inline constexpr uint32_t kMaxBlocksPerWorker = 1 << 19;
+
 struct Config {
   ShardId shard{};
   Incarnation incarnation = 0;
@@ -38,6 +43,7 @@ uint32_t GetDefaultSessionCapacity(Ipv4Prefix prefix);
 absl::Status ValidateConfig(const Config& config);
 uint32_t GetBucketCount(const Config& config);
 uint32_t GetSessionEntryCount(const Config& config);
+uint32_t GetBlockCount(const Config& config);
 Settings MakeSettings(const Config& config, Random& random);
 
 constexpr uint64_t ToNanoseconds(Time time) {
@@ -77,6 +83,9 @@ class TableSet {
   }
   // For each worker's nat::SessionPool.
   nat::SessionMemory GetSessionMemory() const;
+  // The blocks, which the fast path does not read, have one part for each worker after one for
+  // none.
+  nat::BlockMemory GetBlockMemory(std::optional<uint32_t> worker_index) const;
 
   ShardEntry& shard() const { return GetTable<ShardEntry>().front(); }
   const Settings& settings() const { return shard().settings; }
@@ -90,10 +99,10 @@ class TableSet {
     std::function<bool(uint32_t)> provide;
   };
 
-  std::tuple<Provider<Session>, Provider<VmEntry>> providers_;
+  std::tuple<Provider<Session>, Provider<VmEntry>, Provider<nat::Block>> providers_;
   std::tuple<std::span<ShardEntry>, std::span<SliceEntry>, std::span<Session>, std::span<VmEntry>,
              std::span<IndexBucket>, std::span<AddressBucket>, std::span<CpuEntry>,
-             std::span<AdmissionEntry>>
+             std::span<nat::Block>, std::span<AdmissionEntry>>
       tables_;
 };
 
@@ -102,6 +111,7 @@ template <typename Entry>
 uint32_t GetEntryCount(const Config& config, uint32_t cpu_count) {
   if constexpr (std::is_same_v<Entry, SliceEntry>) return config.slice_capacity;
   if constexpr (std::is_same_v<Entry, Session>) return GetSessionEntryCount(config);
+  if constexpr (std::is_same_v<Entry, nat::Block>) return GetBlockCount(config);
   if constexpr (std::is_same_v<Entry, VmEntry>) return config.vm_capacity;
   if constexpr (std::is_same_v<Entry, IndexBucket>) return GetBucketCount(config);
   if constexpr (std::is_same_v<Entry, AddressBucket>) return AddressBucket::kCount;

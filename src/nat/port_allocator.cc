@@ -35,16 +35,17 @@ uint32_t GetPlannedPortCount(const PortSpace& ports) {
 
 }  // namespace
 
-PortAllocator::PortAllocator(Arena& arena, const Settings& settings, const PortSpace& ports,
-                             Random& random)
-    : quarantine_(settings.port_quarantine),
+PortAllocator::PortAllocator(Arena& arena, const TableStorage& storage, const Settings& settings,
+                             const PortSpace& ports, Random& random)
+    : header_(storage.header()),
+      quarantine_(settings.port_quarantine),
       same_remote_quarantine_(settings.port_quarantine_same_remote),
       alpha_(settings.fair_share_alpha),
       ports_(ports),
       enabled_addresses_(ports.GetAddressCount()),
       hasher_(random),
       pool_(arena, ports),
-      queue_(arena, GetPlannedPortCount(ports)),
+      queue_(arena, storage, GetPlannedPortCount(ports)),
       served_ports_(ports.GetPortsPerAddress()),
       released_port_mask_(
           std::min(std::bit_ceil(GetPlannedPortCount(ports)), kMaxReleasedPortCount) - 1),
@@ -166,7 +167,7 @@ std::optional<PortIndex> PortAllocator::FindOwnPort(const packet::FlowKey& flow,
   const auto [port, high_bits] = released_ports_[fingerprint & released_port_mask_];
   if (high_bits != fingerprint >> 32) return std::nullopt;
   const QuarantineQueue::Entry* entry = queue_.FindLatest(port);
-  if (entry == nullptr || entry->flow_fingerprint != fingerprint ||
+  if (entry == nullptr || entry->flow_fingerprint != static_cast<uint32_t>(fingerprint) ||
       entry->release.tenant != flow.tenant || entry->release.remote != flow.remote ||
       pool_.GetState(port) == PortState::kBound ||
       !std::ranges::binary_search(GetUsableAddresses(flow.tenant), ports_.GetAddressIndex(port))) {

@@ -63,7 +63,8 @@ class PortAllocator {
     PortRefusal refusal = PortRefusal::kNone;
   };
 
-  PortAllocator(Arena& arena, const Settings& settings, const PortSpace& ports, Random& random);
+  PortAllocator(Arena& arena, const TableStorage& storage, const Settings& settings,
+                const PortSpace& ports, Random& random);
 
   const PortSpace& GetPortSpace() const { return ports_; }
   // See PortSpace::AddPrefix(). `arena` is that of the constructor.
@@ -112,7 +113,10 @@ class PortAllocator {
   void AddOldestRelease(const PortRelease& release);
 
   // Treats every free port as quarantined until `deadline`.
-  void QuarantineAll(Tick deadline) { full_quarantine_deadline_ = deadline; }
+  void QuarantineAll(Tick deadline) {
+    full_quarantine_deadline_ = deadline;
+    header_.full_quarantine_deadline.Store(deadline);
+  }
   std::optional<Tick> GetFullQuarantineDeadline() const { return full_quarantine_deadline_; }
 
   // Ends a bounded number of the quarantines that are due.
@@ -160,6 +164,7 @@ class PortAllocator {
                                            QuarantineQueue::Position limit, Duration quarantine,
                                            PortState state);
 
+  TableHeader& header_;
   Duration quarantine_;
   Duration same_remote_quarantine_;
   uint64_t alpha_;

@@ -20,7 +20,7 @@ class TimedAllocator {
  public:
   explicit TimedAllocator(const Settings& settings, uint8_t prefix_length = 32,
                           PortSpace::Options options = {})
-      : allocator(arena, settings,
+      : allocator(arena, storage, settings,
                   PortSpace({kExamplePublicAddress, prefix_length}, settings, options), random) {}
 
   std::optional<PortIndex> AllocatePort(const packet::FlowKey& flow, VmId vm = kVm) {
@@ -42,6 +42,8 @@ class TimedAllocator {
 
   Random random{1};
   Arena arena;
+  BlockPool blocks{{arena.AllocateArray<Block>(1 << 16)}};
+  TableStorage storage{blocks, /*table=*/1};
   PortAllocator allocator;
   Tick now = 1;
   PortRefusal last_refusal = PortRefusal::kNone;
@@ -102,7 +104,9 @@ TEST(PortAllocatorTest, TenantGetsEveryPortOfItsDedicatedAddressesAndNoOther) {
 
 TEST(PortAllocatorTest, PortsThatShareAChainHaveSeparateQuarantines) {
   Arena arena;
-  QuarantineQueue queue(arena, /*chain_count=*/2);
+  BlockPool blocks({arena.AllocateArray<Block>(8)});
+  const TableStorage storage(blocks, /*table=*/1);
+  QuarantineQueue queue(arena, storage, /*chain_count=*/2);
   queue.PushNewest({.port = 1, .remote = kSecondServer}, 0);
   queue.PushNewest({.port = 3, .remote = kSecondServer}, 0);
   queue.PushOldest({.port = 5, .remote = kThirdServer});

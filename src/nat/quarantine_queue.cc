@@ -14,7 +14,7 @@ uint32_t CompressPosition(QuarantineQueue::Position position) {
 
 }  // namespace
 
-void QuarantineQueue::PushNewest(const PortRelease& release, uint64_t flow_fingerprint) {
+void QuarantineQueue::PushNewest(const PortRelease& release, uint32_t flow_fingerprint) {
   Position previous = GetHeadPosition(release.port);
   // A flow that repeatedly takes its port back must not lengthen the chain.
   if (previous >= begin_ && GetEntry(previous).release.port == release.port &&
@@ -22,13 +22,15 @@ void QuarantineQueue::PushNewest(const PortRelease& release, uint64_t flow_finge
     previous = GetPreviousPosition(previous);
   }
   const uint32_t previous_distance = previous >= begin_ ? end_ - previous : 0;
-  entries_.push_back({release, previous_distance, flow_fingerprint});
+  entries_.PushBack({.release = release,
+                     .previous_distance = previous_distance,
+                     .flow_fingerprint = flow_fingerprint});
   GetChainHead(release.port) = CompressPosition(end_++);
 }
 
 void QuarantineQueue::PushOldest(PortRelease release) {
-  if (!entries_.empty()) {
-    release.release_tick = std::min(release.release_tick, entries_.front().release.release_tick);
+  if (!entries_.IsEmpty()) {
+    release.release_tick = std::min(release.release_tick, entries_[0].release.release_tick);
   }
   const Position new_position = begin_ - 1;
   Position oldest = GetHeadPosition(release.port);
@@ -38,21 +40,15 @@ void QuarantineQueue::PushOldest(PortRelease release) {
     while (GetPreviousPosition(oldest) >= begin_) oldest = GetPreviousPosition(oldest);
     entries_[oldest - begin_].previous_distance = oldest - new_position;
   }
-  entries_.push_front({release});
+  entries_.PushFront({release});
   begin_ = new_position;
 }
 
 void QuarantineQueue::PopOldest() {
-  uint32_t& head = GetChainHead(entries_.front().release.port);
+  uint32_t& head = GetChainHead(entries_[0].release.port);
   if (head == CompressPosition(begin_)) head = 0;
-  entries_.pop_front();
+  entries_.PopFront();
   ++begin_;
-}
-
-bool QuarantineQueue::ReleaseMemoryStep() {
-  constexpr size_t kEntriesPerStep = 8192;
-  entries_.resize(entries_.size() - std::min(entries_.size(), kEntriesPerStep));
-  return entries_.empty();
 }
 
 const QuarantineQueue::Entry* QuarantineQueue::FindLatest(PortIndex port) const {

@@ -1,24 +1,16 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 
 #include "base/address.h"
 #include "base/ids.h"
 #include "base/prefetch.h"
 #include "nat/arena.h"
 #include "nat/port_space.h"
+#include "nat/release_deque.h"
 #include "nat/tick.h"
 
 namespace shardnat::nat {
-
-// States that a session of `tenant` with `remote` released `port` during `release_tick`.
-struct PortRelease {
-  PortIndex port = 0;
-  TenantId tenant{};
-  Endpoint remote;
-  Tick release_tick = 0;
-};
 
 // The recent releases of a slice's ports in order of time, also chained by port. Each entry has a
 // position, which is consecutive and stable. It holds one entry for each session that ended within
@@ -27,26 +19,22 @@ class QuarantineQueue {
  public:
   using Position = int64_t;
 
-  struct Entry {
-    PortRelease release;
-    uint32_t previous_distance = 0;  // Back to the chain's previous entry; 0 if there is none.
-    uint64_t flow_fingerprint = 0;   // Identifies the flow and its VM; 0 if unknown.
-  };
+  using Entry = SavedRelease;
 
-  QuarantineQueue(Arena& arena, uint32_t chain_count)
-      : chain_heads_(arena.AllocateRandomAccessArray<uint32_t>(chain_count)) {}
+  QuarantineQueue(Arena& arena, const TableStorage& storage, uint32_t chain_count)
+      : entries_(storage), chain_heads_(arena.AllocateRandomAccessArray<uint32_t>(chain_count)) {}
 
   Position GetBegin() const { return begin_; }
   Position GetEnd() const { return end_; }
   const Entry& GetEntry(Position position) const { return entries_[position - begin_]; }
 
   // `release` must not be older than any entry.
-  void PushNewest(const PortRelease& release, uint64_t flow_fingerprint);
+  void PushNewest(const PortRelease& release, uint32_t flow_fingerprint);
   // `release` must have happened before every entry. Its tick is lowered to theirs if necessary.
   void PushOldest(PortRelease release);
   void PopOldest();
   // See SessionTable::ReleaseMemoryStep().
-  bool ReleaseMemoryStep();
+  bool ReleaseMemoryStep() { return entries_.FreeSomeBlocks(); }
 
   void PrefetchLatest(PortIndex port) const { PrefetchRange(&GetChainHead(port), 1); }
   // Returns the newest entry of `port`, or null.
@@ -65,7 +53,7 @@ class QuarantineQueue {
   Position GetLatestPosition(PortIndex port) const;
   Position GetPreviousPosition(Position position) const;
 
-  std::deque<Entry> entries_;
+  ReleaseDeque entries_;
   Position begin_ = 0;
   Position end_ = 0;
   std::span<uint32_t> chain_heads_;  // 0, or the result of CompressPosition().

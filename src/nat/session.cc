@@ -11,7 +11,9 @@ uint32_t ComputeChecksum(const Session& session) {
         uint64_t{session.remote_address.value} << 32 | session.public_address.value,
         uint64_t{session.inside_port} << 48 | uint64_t{session.remote_port} << 32 |
             uint64_t{session.public_port} << 16 | ToNumber(session.referrer),
-        uint64_t{session.table} << 8 | ToNumber(session.protocol)}) {
+        uint64_t{session.connection_number.move_counter} << 32 | uint64_t{session.table} << 16 |
+            uint64_t{session.has_ended} << 8 | ToNumber(session.protocol),
+        session.connection_number.GetCounter()}) {
     sum = MixBits(sum ^ word);
   }
   return sum >> 32;

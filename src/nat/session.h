@@ -30,7 +30,8 @@ inline bool NeedsRenewalFor(const Session& session, const packet::PacketView& pa
   return session.idle_state != IdleState::kCurrent && packet.kind != packet::PacketKind::kIcmpError;
 }
 
-// Covers the fields that never change, so it is valid at any moment at which the process can die.
+// Covers the binding, `has_ended` and `connection_number`. A restart treats the other fields as
+// uncertain in any case.
 uint32_t ComputeChecksum(const Session& session);
 
 // "pending", "active", "ended", "deleting" or "unconfirmed".

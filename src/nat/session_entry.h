@@ -91,7 +91,8 @@ struct alignas(32) Session : SessionHeader {
   // to the owner's worker. Such a packet clears the flag.
   bool is_expiring : 1 = false;
   // The flow has ended and has left its tenant's cap, but a deposed replica may still translate it.
-  // So the session keeps its port, and the flow's next admission revives it.
+  // So the session keeps its port, and the flow's next admission revives it. Change it only with
+  // SessionPool::SetEnded().
   bool has_ended : 1 = false;
   // A takeover may still lose `connection_number`, so a packet that can open a session must wait.
   bool is_number_uncommitted : 1 = false;

@@ -130,7 +130,8 @@ void SessionLogger::ReviveSession(Time now, Session& session,
 void SessionLogger::RaiseConnectionNumber(Time now, Session& session,
                                           tunnel::ConnectionNumber connection_number) {
   SHARDNAT_CHECK(table_.IsOwned() && session.CanTranslate());
-  SessionPool::SetConnectionNumber(session, std::max(session.connection_number, connection_number));
+  table_.pool().SetConnectionNumber(session,
+                                    std::max(session.connection_number, connection_number));
   session.is_number_uncommitted = true;
   table_.PublishSession(session);
   uncommitted_numbers_.push_back(

@@ -26,6 +26,8 @@ class SessionLogger {
 
   // Logs each unconfirmed session again.
   void StartOwning(Time now);
+  // For a restored session, which the next StartOwning() logs again.
+  void AddUnconfirmedSession(SessionId id) { uncommitted_creates_.push_back({0, id}); }
   // Makes pending and deleting sessions unconfirmed.
   void StopOwning();
 

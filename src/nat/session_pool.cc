@@ -17,19 +17,13 @@ std::span<Session> GetWorkerEntries(const SessionMemory& memory, uint32_t worker
   return memory.entries.subspan(worker_index * count, count);
 }
 
-void WriteEntry(Session& entry, Session value) {
-  value.version = entry.version + 1;
-  tunnel::StoreShared(entry.version, value.version);
-  tunnel::PreventReordering();
-  entry = value;
-  tunnel::StoreShared(entry.version, value.version + 1);
-}
-
 }  // namespace
 
-SessionPool::SessionPool(SessionMemory memory, uint32_t worker_index, VmRegistry& vms)
+SessionPool::SessionPool(SessionMemory memory, BlockMemory blocks, uint32_t worker_index,
+                         VmRegistry& vms)
     : memory_(std::move(memory)),
       entries_(GetWorkerEntries(memory_, worker_index)),
+      blocks_(std::move(blocks)),
       worker_index_(worker_index),
       vms_(vms) {}
 
@@ -50,6 +44,7 @@ Session* SessionPool::TakePage(SessionId first_id) {
       return nullptr;
     }
     first_ids_.push_back(first_id);
+    blocks_.header().session_entry_count.Store(offset + kSessionsPerPage);
     return &entries_[offset];
   }
   Session* page = free_pages_.back();
@@ -58,10 +53,29 @@ Session* SessionPool::TakePage(SessionId first_id) {
   return page;
 }
 
+void SessionPool::ChangeEntry(Session& entry, auto change) {
+  CheckedWord& changing_entry = blocks_.header().changing_entry;
+  changing_entry.Store(&entry - entries_.data() + 1);
+  tunnel::PreventReordering();
+  change();
+  entry.checksum = entry.table == 0 ? 0 : ComputeChecksum(entry);
+  changing_entry.Store(0);
+}
+
+void SessionPool::WriteEntry(Session& entry, Session value) {
+  ChangeEntry(entry, [&] {
+    value.version = entry.version + 1;
+    tunnel::StoreShared(entry.version, value.version);
+    tunnel::PreventReordering();
+    entry = value;
+    tunnel::StoreShared(entry.version, value.version + 1);
+  });
+}
+
 bool SessionPool::TryFillEntry(Session& entry, Session session) {
   SHARDNAT_CHECK(entry.table == 0 && session.table != 0 && packet::IsSupported(session.protocol));
   session.is_blocked = is_blocked_(session.remote_address);
-  session.checksum = ComputeChecksum(session);
+
   SetMode(session, session.requested_mode);
   WriteEntry(entry, session);
   const IndexKey endpoint_key = GetEndpointKey(session.table, session.GetPublicEndpoint());
@@ -114,8 +128,16 @@ void SessionPool::SetConnectionNumber(Session& session, tunnel::ConnectionNumber
   if (session.connection_number == number) return;
   // The fast path reads the number before the mode. It translates no SYN in any mode.
   if (session.protocol != packet::Protocol::kTcp) SetMode(session, SessionMode::kPassToWorker);
-  tunnel::PreventReordering();
-  session.connection_number = number;
+  ChangeEntry(session, [&] {
+    // In this order, a rising number is never below the old one.
+    tunnel::StoreShared(session.connection_number.move_counter, number.move_counter);
+    tunnel::StoreShared(session.connection_number.counter_high, number.counter_high);
+    tunnel::StoreShared(session.connection_number.counter_low, number.counter_low);
+  });
+}
+
+void SessionPool::SetEnded(Session& session, bool has_ended) {
+  ChangeEntry(session, [&] { session.has_ended = has_ended; });
 }
 
 void SessionPool::SetDestinationFilter(std::function<bool(Ipv4Address)> is_blocked) {

@@ -7,6 +7,7 @@
 
 #include "absl/container/flat_hash_set.h"
 #include "base/prefetch.h"
+#include "nat/saved_memory.h"
 #include "nat/session.h"
 #include "nat/session_index.h"
 
@@ -44,8 +45,9 @@ struct SessionMemory {
 class SessionPool {
  public:
   // `vms` must outlive the pool, and the pool every table.
-  SessionPool(SessionMemory memory, uint32_t worker_index, VmRegistry& vms);
+  SessionPool(SessionMemory memory, BlockMemory blocks, uint32_t worker_index, VmRegistry& vms);
 
+  BlockPool& blocks() { return blocks_; }
   VmRegistry& vms() const { return vms_; }
 
   // An id is reused as late as possible.
@@ -90,7 +92,8 @@ class SessionPool {
     tunnel::StoreShared(session.mode, session.is_blocked ? SessionMode::kPassToWorker : mode);
   }
   // The fast path then translates no datagram of the session until the next SetMode().
-  static void SetConnectionNumber(Session& session, tunnel::ConnectionNumber number);
+  void SetConnectionNumber(Session& session, tunnel::ConnectionNumber number);
+  void SetEnded(Session& session, bool has_ended);
   // Leaves to the worker every present and future session whose remote address `is_blocked`. Visits
   // all sessions. Call it again whenever a result of `is_blocked` has changed.
   void SetDestinationFilter(std::function<bool(Ipv4Address)> is_blocked);
@@ -108,6 +111,9 @@ class SessionPool {
 
  private:
   uint32_t GetEntryIndex(const Session& entry) const { return &entry - memory_.entries.data(); }
+  // Calls `change()`, during which the entry's checksum may be wrong. See PoolHeader.
+  void ChangeEntry(Session& entry, auto change);
+  void WriteEntry(Session& entry, Session value);
   bool TryAddKey(const IndexKey& key, uint32_t entry_index);
   void RemoveKey(const IndexKey& key, uint32_t entry_index);
   // Changes the overflow count of the first `probe_count` buckets of `key`.
@@ -115,6 +121,7 @@ class SessionPool {
 
   const SessionMemory memory_;
   const std::span<Session> entries_;  // This worker's.
+  BlockPool blocks_;
   const uint32_t worker_index_;
   VmRegistry& vms_;
   std::vector<SessionId> first_ids_;  // For each page that has ever been taken.

@@ -1,6 +1,7 @@
 #include "nat/session_replica.h"
 
 #include "base/check.h"
+#include "base/status.h"
 
 namespace shardnat::nat {
 
@@ -12,6 +13,27 @@ SessionReplica::SessionReplica(const Settings& settings, Ipv4Prefix prefix, Rand
       logger_(table_, delegate, random.Fork()),
       tracker_(table_, logger_),
       expiry_(table_, logger_, tracker_, Duration(random.DrawBelow(kTickStepInterval.count()))) {}
+
+absl::Status SessionReplica::Restore(Time now, const SavedTable& saved) {
+  SHARDNAT_CHECK(!table_.IsOwned() && table_.GetSessionCount() == 0);
+  PortAllocator& ports = table_.ports();
+  if (saved.full_quarantine_deadline != 0) ports.QuarantineAll(saved.full_quarantine_deadline);
+  for (const PortRelease& release : saved.releases) {
+    if (release.port >= table_.GetPortSpace().GetPortCount()) {
+      return MakeError(absl::StatusCode::kDataLoss,
+                       "the saved release of port index {} is outside its slice", release.port);
+    }
+    ports.AddNewestRelease(release);
+  }
+  while (ports.GetNextDeadline() <= table_.clock().ToTick(now))
+    ports.EndDueQuarantines(table_.clock().ToTick(now));
+  for (const Session* saved_session : saved.sessions) {
+    ASSIGN_OR_RETURN(const Session* session, table_.RestoreSession(now, *saved_session));
+    if (session->status != SessionStatus::kLive)
+      logger_.AddUnconfirmedSession(table_.GetId(*session));
+  }
+  return absl::OkStatus();
+}
 
 void SessionReplica::StartOwning(Time now, Inheritance inheritance, Duration lease) {
   SHARDNAT_CHECK(!table_.IsOwned());

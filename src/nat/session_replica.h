@@ -17,6 +17,9 @@ class SessionReplica {
                  SessionDelegate& delegate, SessionPool& pool, FlowEventSink* flow_events,
                  PortSpace::Options port_options = {});
 
+  // Fills the empty table with the sessions and quarantines of the previous process.
+  absl::Status Restore(Time now, const SavedTable& saved);
+
   // Logs each unconfirmed session, and is otherwise O(1). Unless `inheritance` is complete, a
   // session that is not overdue lives as if it had a packet at the end of the previous owner's
   // `lease`. With kLagging that includes overdue sessions.

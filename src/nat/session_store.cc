@@ -81,7 +81,7 @@ Session* SessionStore::InsertSession(SessionId id, Session session) {
     return nullptr;
   }
   ++usage->second.session_count;
-  ++session_count_;
+  storage_.header().session_count.Store(++session_count_);
   UpdateCharge();
   id_limit_ = std::max(id_limit_, id + 1);
   udp_address_index_.InsertSession(session);
@@ -111,7 +111,7 @@ void SessionStore::EraseSession(Session& session) {
   Page& page = pages_[id / kSessionsPerPage];
   page.used_mask &= ~GetMask(id);
   FreePageIfEmpty(page);
-  --session_count_;
+  storage_.header().session_count.Store(--session_count_);
   UpdateCharge();
 }
 

@@ -23,6 +23,8 @@ class SessionStore {
   SessionStore& operator=(const SessionStore&) = delete;
 
   TableId table_id() const { return table_id_; }
+  SessionPool& pool() const { return pool_; }
+  const TableStorage& storage() const { return storage_; }
   uint32_t HashFlow(const packet::FlowKey& flow) const {
     return pool_.GetFlowKey(table_id_, flow).GetHash();
   }
@@ -106,6 +108,7 @@ class SessionStore {
 
   SessionPool& pool_;
   const TableId table_id_;
+  const TableStorage storage_{pool_.blocks(), table_id_};
   std::vector<Page> pages_{1};  // They cover `id_limit_`.
   absl::flat_hash_map<VmId, VmUsage> vms_;
   UdpAddressIndex udp_address_index_;

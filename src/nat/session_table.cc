@@ -13,8 +13,7 @@ SessionTable::SessionTable(const Settings& settings, Ipv4Prefix prefix, Random& 
     : SessionStore(pool),
       delegate_(delegate),
       same_remote_quarantine_(settings.port_quarantine_same_remote),
-      clock_(now),
-      ports_(arena_, settings, PortSpace(prefix, settings, port_options), random),
+      ports_(arena_, storage(), settings, PortSpace(prefix, settings, port_options), random),
       lifetimes_(settings, clock_),
       flow_reporter_(*this, lifetimes_, flow_events, prefix, now) {}
 
@@ -64,6 +63,41 @@ Session* SessionTable::AddSession(Time now, const CreateRecord& record, SessionS
   return session;
 }
 
+absl::StatusOr<Session*> SessionTable::RestoreSession(Time now, const Session& saved) {
+  const Endpoint endpoint = saved.GetPublicEndpoint();
+  if (!GetPortSpace().Contains(endpoint) || FindByPublicEndpoint(endpoint) != nullptr ||
+      FindByFlow(saved.GetFlow()) != nullptr) {
+    return MakeError(absl::StatusCode::kDataLoss,
+                     "the saved session of {} is outside its slice or conflicts with another",
+                     ToString(endpoint));
+  }
+  // The other replica may or may not have a change that this one has not seen committed.
+  const SessionStatus status =
+      saved.status == SessionStatus::kLive ? SessionStatus::kLive : SessionStatus::kUnconfirmed;
+  Session* session = AddSession(
+      now,
+      {{ChooseId(), endpoint, saved.GetFlow(), saved.vm, saved.referrer}, saved.connection_number},
+      status);
+  if (session == nullptr) {
+    return MakeError(
+        absl::StatusCode::kResourceExhausted,
+        "the saved sessions exceed fast_path.session_capacity or fast_path.vm_capacity");
+  }
+  const Tick max_tick = clock_.ToTick(now) + 1;
+  session->last_packet_tick = std::min(saved.last_packet_tick, max_tick);
+  session->creation_tick = std::min(saved.creation_tick, max_tick - 1);
+  session->takeover_tick = std::min(saved.takeover_tick, max_tick);
+  session->last_packet_time = tunnel::LoadShared(saved.last_packet_time);
+  session->idle_state = saved.idle_state;
+  session->is_expiring = saved.is_expiring;
+  session->is_number_uncommitted = saved.is_number_uncommitted;
+  SetEnded(*session, saved.has_ended);
+  UpdateTimer(*session);
+  PublishSession(*session);
+  ReportFlowEvent(now, FlowEvent::Kind::kActive, *session);
+  return session;
+}
+
 void SessionTable::UpdateTimer(Session& session) {
   if (session.has_ended) return timers_.SetTimer(session, lifetimes_.GetPortReleaseTick(session));
   const Tick notice_tick_count = session.is_expiring ? 0 : kExpiryNoticeTickCount;
@@ -73,7 +107,7 @@ void SessionTable::UpdateTimer(Session& session) {
 
 void SessionTable::SetEnded(Session& session, bool has_ended) {
   if (session.has_ended == has_ended) return;
-  session.has_ended = has_ended;
+  pool().SetEnded(session, has_ended);
   ports_.AdjustEndedCount(session.tenant, has_ended ? 1 : -1);
 }
 
@@ -95,7 +129,7 @@ void SessionTable::ApplyProgress(Time now, Session& session, const FlowProgress&
   SetEnded(session, progress.has_ended != 0);
   if (session.has_ended) SetEndReason(session, progress.end_reason);
   session.is_number_uncommitted = progress.is_number_uncommitted != 0;
-  SessionPool::SetConnectionNumber(session, progress.connection_number);
+  pool().SetConnectionNumber(session, progress.connection_number);
 }
 
 void SessionTable::RemoveSession(Time now, Session& session) {

@@ -10,6 +10,7 @@
 #include "nat/port_allocator.h"
 #include "nat/reachability_checks.h"
 #include "nat/records.h"
+#include "nat/saved_tables.h"
 #include "nat/session_lifetimes.h"
 #include "nat/session_publisher.h"
 #include "nat/session_store.h"
@@ -64,6 +65,8 @@ class SessionTable : public SessionStore {
   // No session may have the id, the flow or the public endpoint of `record`. Returns null if the
   // pool has no room. Call PublishSession() next.
   Session* AddSession(Time now, const CreateRecord& record, SessionStatus status);
+  // Adds a copy of an entry of the previous process, in the status kLive or kUnconfirmed.
+  absl::StatusOr<Session*> RestoreSession(Time now, const Session& saved);
   void PublishSession(Session& session) { publisher_.PublishSession(session); }
   // Call PublishSession() after each of these two.
   void SetEnded(Session& session, bool has_ended);
@@ -130,7 +133,7 @@ class SessionTable : public SessionStore {
   SessionDelegate& delegate_;
   Arena arena_;
   const Duration same_remote_quarantine_;
-  const TickClock clock_;
+  const TickClock clock_{};
   PortAllocator ports_;
   SessionLifetimes lifetimes_;
   SessionTimers timers_{*this};

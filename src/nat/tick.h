@@ -32,28 +32,25 @@ constexpr Tick GetMinimumAge(Tick now, Tick event_tick) {
   return now > event_tick ? now - event_tick - 1 : 0;
 }
 
-// Converts between times and ticks for 10 years after `origin`.
+// Converts between times and ticks for 10 years after the machine's boot. Ticks therefore mean the
+// same to its next process.
 class TickClock {
  public:
   // The greatest age that can be subtracted from any tick.
   static constexpr Tick kMaxAge = ToTickCount(24h * 365 * 3);
 
-  // The ticks of all clocks begin together, so that the tables of a worker share their wakeups.
-  explicit TickClock(Time origin) : origin_(origin - origin.time_since_epoch() % kTickDuration) {}
-
-  // `time` may precede the origin by up to kMaxAge.
+  // `time` may precede the boot by up to kMaxAge.
   Tick ToTick(Time time) const {
-    return static_cast<Tick>((time - origin_ + kOriginTick * kTickDuration) / kTickDuration);
+    return static_cast<Tick>((time.time_since_epoch() + kOriginTick * kTickDuration) /
+                             kTickDuration);
   }
   Tick SubtractAge(Time now, Tick age) const { return ToTick(now) - std::min(age, kMaxAge); }
   Time ToTime(Tick tick) const {
-    return tick == kNeverTick ? kNever : origin_ + (int64_t{tick} - kOriginTick) * kTickDuration;
+    return tick == kNeverTick ? kNever : Time() + (int64_t{tick} - kOriginTick) * kTickDuration;
   }
 
  private:
   static constexpr Tick kOriginTick = kMaxAge + 1;
-
-  Time origin_;
 };
 
 }  // namespace shardnat::nat

@@ -29,7 +29,8 @@ DataPath::DataPath(const ShardConfig& config, Incarnation incarnation, int worke
       sender_(sender),
       handler_(handler),
       vm_writer_(tables_, worker_index, [this](VmId vm) { return vms_.Locate(vm); }),
-      sessions_(tables_.GetSessionMemory(), worker_index, vm_writer_),
+      sessions_(tables_.GetSessionMemory(), tables_.GetBlockMemory(worker_index), worker_index,
+                vm_writer_),
       native_path_(tables_, worker_index),
       hosts_(tables_, worker_index, vms_, vm_writer_, batch_, events),
       output_(config, incarnation, vms_, announcer, uplink_, hosts_, batch_, drops_),
@@ -132,11 +133,14 @@ void DataPath::HandlePlainPacket(Time arrival_time, Bytes packet) {
   }
 }
 
+void DataPath::ApplyDestinationFilter() {
+  if (!filter_.TakeChange()) return;
+  sessions_.SetDestinationFilter(
+      [this](Ipv4Address address) { return filter_.IsBlocked(address); });
+}
+
 void DataPath::RunMaintenance(Time now) {
-  if (filter_.TakeChange()) {
-    sessions_.SetDestinationFilter(
-        [this](Ipv4Address address) { return filter_.IsBlocked(address); });
-  }
+  ApplyDestinationFilter();
   if (now < next_vm_sweep_time_) return;
   next_vm_sweep_time_ = now + kVmSweepInterval;
   vms_.ForgetUnusedVms([&](VmId vm) { return vm_writer_.HasReference(vm); });

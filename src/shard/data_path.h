@@ -39,6 +39,8 @@ class DataPath {
   // Call it after `config.cluster_keys` or `config.blocked_destinations` has changed.
   void Reload();
   void HandleClusterState(Time now, const store::ClusterState& state);
+  // Applies a change of the blocked destinations to the sessions. Poll() does so too.
+  void ApplyDestinationFilter();
   void SetTenants(const slice::TenantTable& tenants) { input_.SetTenants(tenants); }
   void SetUplinkStatus(absl::Status status) { uplink_status_ = std::move(status); }
 

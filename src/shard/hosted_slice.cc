@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/status.h"
 #include "slice/wait_queues.h"
 #include "store/actions.h"
 #include "store/address_actions.h"
@@ -42,6 +43,14 @@ HostedSlice::HostedSlice(WorkerContext& context, const store::SliceRecord& recor
   slice_.SetOutageHistory(context.outages);
   slice_.SetDetachHistory(context.data_path.detaches());
   PassClusterStateToSlice();
+}
+
+absl::Status HostedSlice::Resume(const SavedHostedSlice& saved) {
+  if (saved.table) RETURN_IF_ERROR(slice_.Restore(context_.now, *saved.table));
+  for (const Ipv4Prefix prefix : slice_.GetAddedPrefixes()) fast_slice_.AddPrefix(prefix);
+  replica_.Resume(saved.resumption);
+  PublishLease();
+  return absl::OkStatus();
 }
 
 bool HostedSlice::HasLease(Time now) const { return replica_.HasLease(now); }

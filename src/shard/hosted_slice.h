@@ -6,6 +6,7 @@
 #include "replication/replica.h"
 #include "shard/hold_queue.h"
 #include "shard/owner_relay.h"
+#include "shard/saved_shard.h"
 #include "shard/worker_context.h"
 #include "slice/fast_slice.h"
 #include "slice/slice.h"
@@ -17,6 +18,8 @@ namespace shardnat::shard {
 class HostedSlice final : private slice::SliceOutput {
  public:
   HostedSlice(WorkerContext& context, const store::SliceRecord& record, Random random);
+  // Must be the first call. The replica continues where that of the previous process has stopped.
+  absl::Status Resume(const SavedHostedSlice& saved);
   HostedSlice(const HostedSlice&) = delete;
   HostedSlice& operator=(const HostedSlice&) = delete;
 
@@ -49,6 +52,7 @@ class HostedSlice final : private slice::SliceOutput {
   HostedSliceStatus GetStatus(Time now) const;
 
  private:
+  Time GetTime() const override { return context_.now; }
   bool HasLease(Time now) const override;
   bool MayHaveLostFlows() const override;
   bool TryTakeCredit(const packet::FlowKey& flow) override {

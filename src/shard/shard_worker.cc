@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/mix_bits.h"
+#include "base/status.h"
 #include "replication/witness.h"
 #include "slice/lookup.h"
 
@@ -27,6 +28,17 @@ ShardWorker::ShardWorker(const ShardConfig& config, Incarnation incarnation, int
                std::bind_front(&ShardWorker::PassStoreResultToReplica, this)),
       store_repairer_(services.store, random_.Fork()),
       tenant_exchange_(context_) {}
+
+absl::Status ShardWorker::Resume(Time now, std::span<const SavedHostedSlice> slices) {
+  context_.now = now;
+  for (const SavedHostedSlice& slice : slices) {
+    const store::SliceRecord& record = slice.resumption.saved.record;
+    AddSlice(record);
+    RETURN_IF_ERROR(slices_.at(record.id)->Resume(slice));
+  }
+  context_.data_path.ApplyDestinationFilter();
+  return absl::OkStatus();
+}
 
 void ShardWorker::Receive(Time now, std::span<const Datagram> datagrams) {
   context_.now = now;

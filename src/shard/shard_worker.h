@@ -22,6 +22,9 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler, private Da
   ShardWorker(const ShardConfig& config, Incarnation incarnation, int worker_index, Random random,
               const WorkerServices& services);
 
+  // May only be the first call. Continues with the slices of this worker's previous process.
+  absl::Status Resume(Time now, std::span<const SavedHostedSlice> slices);
+
   // Input calls.
   void Receive(Time now, std::span<const Datagram> datagrams) override;
   // `read` passes what the kernel has left to this worker to `path`.

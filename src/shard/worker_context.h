@@ -28,6 +28,7 @@ struct WorkerServices {
   nat::FlowEventSink* flow_events = nullptr;  // Null for no flow log.
   RefusalObserver observe_refusal = nullptr;
   wire::RouteAnnouncer::Exporter export_routes = nullptr;  // Only on the BGP fabric.
+  uint32_t restart_count = 0;                              // See TableIdentity.
 };
 
 // What the slices of one worker share.

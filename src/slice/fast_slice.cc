@@ -16,8 +16,8 @@ struct MessageHeader {
 }  // namespace
 
 void FastSlice::PrepareChange(ReplicatedTable& table, bool is_owner) {
-  lease_end_time_ = Time::min();
-  slice_writer_.SetLeaseEnd(lease_end_time_);
+  PublishLeaseEnd(Time::min());
+  header_.table.Store(table.holds_slice() ? table.sessions().table_id() : 0);
   if (std::exchange(table_, &table) != &table) {
     table.sessions().ReserveCapacity(0);
     slice_writer_.ActivateTable(table.sessions().table_id(), /*is_complete=*/false);
@@ -42,10 +42,15 @@ uint16_t FastSlice::AllocateIpId(Ipv4Address public_address, Ipv4Address remote_
 }
 
 void FastSlice::SetLease(Time end_time, bool ip_id_parity) {
-  lease_end_time_ = end_time;
   ip_id_parity_ = ip_id_parity;
   slice_writer_.SetIpIdParity(ip_id_parity);
   slice_writer_.SetComplete(!table_->closure().IsWithholdingPorts());
+  PublishLeaseEnd(end_time);
+}
+
+void FastSlice::PublishLeaseEnd(Time end_time) {
+  if (std::exchange(lease_end_time_, end_time) == end_time) return;
+  header_.lease_end.Store(fastpath::ToNanoseconds(end_time) >> nat::SliceHeader::kLeaseShift);
   slice_writer_.SetLeaseEnd(end_time);
 }
 

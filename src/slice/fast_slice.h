@@ -19,7 +19,11 @@ class FastSlice {
 
   // `pool` must outlive the object.
   FastSlice(const fastpath::TableSet& tables, nat::SessionPool& pool, SliceId id, Ipv4Prefix prefix)
-      : tables_(tables), pool_(pool), id_(id), slice_writer_(tables, id, prefix) {}
+      : tables_(tables),
+        pool_(pool),
+        id_(id),
+        slice_writer_(tables, id, prefix),
+        header_(pool.blocks().GetSliceHeader(id)) {}
 
   // For the Slice.
 
@@ -33,6 +37,7 @@ class FastSlice {
   bool AwaitsLastReport() const { return activity_puller_ && activity_puller_->AwaitsLastReport(); }
   // See nat::SessionPublisher::RecordCommitTimes().
   void RecordCommitTimes(Time now);
+  void SaveReplica(Bytes replica) { header_.replica.Store(replica); }
   void SetSoleHolderVersion(MapVersion version) { slice_writer_.SetSoleHolderVersion(version); }
   uint16_t AllocateIpId(Ipv4Address public_address, Ipv4Address remote_address) const;
 
@@ -53,6 +58,7 @@ class FastSlice {
   static std::optional<SliceId> ParseSliceId(Bytes message);
 
  private:
+  void PublishLeaseEnd(Time end_time);
   std::vector<uint8_t> AnswerRequest(Time now, const ActivityRequest& request) const;
   std::vector<uint8_t> BuildMessage(bool is_report, Bytes body) const;
 
@@ -60,6 +66,7 @@ class FastSlice {
   nat::SessionPool& pool_;
   const SliceId id_;
   fastpath::SliceWriter slice_writer_;
+  nat::SliceHeader& header_;
   ReplicatedTable* table_ = nullptr;
   const ReplicatedTable* previous_table_ = nullptr;
   std::optional<ActivityPuller> activity_puller_;  // Only as owner.

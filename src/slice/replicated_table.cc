@@ -30,15 +30,17 @@ VersionFloorRecord EncodeVersionFloor(MapVersion version) {
 // and the sessions.
 class TableSnapshotReader : public replication::SnapshotReader {
  public:
-  TableSnapshotReader(const ReplicatedTable& table, const SliceOutput& worker)
+  TableSnapshotReader(const ReplicatedTable& table, const SliceOutput& worker,
+                      bool includes_sessions)
       : unread_version_floor_(table.GetVersionFloor()),
         closure_reader_(table.closure().StartSnapshot()),
         address_reader_(table.addresses().StartSnapshot()),
         referral_reader_(table.referrals().StartSnapshot()),
-        location_reader_(StartVmLocationSnapshot(worker, table.sessions().ListVms())),
-        scan_(table.nat()) {}
+        location_reader_(StartVmLocationSnapshot(worker, table.sessions().ListVms())) {
+    if (includes_sessions) scan_.emplace(table.nat());
+  }
 
-  bool IsFinished() const override { return scan_.IsFinished(); }
+  bool IsFinished() const override { return is_finished_; }
 
   size_t ReadChunk(Time now, MutableBytes chunk) override {
     if (!unread_version_floor_) {
@@ -46,7 +48,9 @@ class TableSnapshotReader : public replication::SnapshotReader {
       if (!address_reader_->IsFinished()) return address_reader_->ReadChunk(now, chunk);
       if (!referral_reader_->IsFinished()) return referral_reader_->ReadChunk(now, chunk);
       if (!location_reader_->IsFinished()) return location_reader_->ReadChunk(now, chunk);
-      return scan_.ReadChunk(now, chunk);
+      const size_t size = scan_ ? scan_->ReadChunk(now, chunk) : 0;
+      is_finished_ = !scan_ || scan_->IsFinished();
+      return size;
     }
     const VersionFloorRecord record = EncodeVersionFloor(*unread_version_floor_);
     unread_version_floor_.reset();
@@ -60,7 +64,8 @@ class TableSnapshotReader : public replication::SnapshotReader {
   std::unique_ptr<replication::SnapshotReader> address_reader_;
   std::unique_ptr<replication::SnapshotReader> referral_reader_;
   std::unique_ptr<replication::SnapshotReader> location_reader_;
-  nat::SnapshotScan scan_;
+  std::optional<nat::SnapshotScan> scan_;
+  bool is_finished_ = false;
 };
 
 }  // namespace
@@ -76,7 +81,44 @@ ReplicatedTable::ReplicatedTable(const SliceContext& context, Random random, Tim
   nat_.applier().SetReplacedCount(fast_slice.GetSessionCount());
 }
 
+absl::Status ReplicatedTable::Restore(Time now, const nat::SavedTable& saved) {
+  for (const nat::RecordLog::Record& record : saved.records)
+    RETURN_IF_ERROR(ApplyRecord(record.time, record.bytes, /*position=*/0));
+  return nat_.Restore(now, saved);
+}
+
+void ReplicatedTable::SaveRecord(Time now, Bytes record) {
+  if (!record.empty() && record.front() >= nat::kRecordTypeLimit)
+    saved_records_.AppendRecord(now, record);
+}
+
+Time ReplicatedTable::CompactSavedRecords(Time now) {
+  constexpr int kChunksPerStep = 4;
+  if (saved_records_.IsRewriteDue()) {
+    saved_records_.StartRewrite();
+    compaction_ =
+        std::make_unique<TableSnapshotReader>(*this, context_.output, /*includes_sessions=*/false);
+  }
+  if (!compaction_) return kNever;
+  std::array<uint8_t, replication::kMaxRecordSize> chunk;
+  for (int count = 0; count < kChunksPerStep && !compaction_->IsFinished(); ++count) {
+    const size_t size = compaction_->ReadChunk(now, chunk);
+    if (size > 0) saved_records_.AppendToRewrite(now, Bytes(chunk).first(size));
+  }
+  if (!compaction_->IsFinished()) return GetNextMultiple(now, nat::kTickStepInterval);
+  compaction_.reset();
+  saved_records_.FinishRewrite();
+  return kNever;
+}
+
 absl::Status ReplicatedTable::ApplyRecord(Time now, Bytes bytes,
+                                          replication::RecordPosition position) {
+  RETURN_IF_ERROR(ApplyToPart(now, bytes, position));
+  SaveRecord(now, bytes);
+  return absl::OkStatus();
+}
+
+absl::Status ReplicatedTable::ApplyToPart(Time now, Bytes bytes,
                                           replication::RecordPosition position) {
   const uint8_t type = bytes.empty() ? 0 : bytes.front();
   if (type == kReferralRecordType) return referrals_.ApplyRecord(bytes);
@@ -126,7 +168,7 @@ void ReplicatedTable::RaiseVersionFloor(MapVersion version) {
 }
 
 std::unique_ptr<replication::SnapshotReader> ReplicatedTable::StartSnapshot() const {
-  return std::make_unique<TableSnapshotReader>(*this, context_.output);
+  return std::make_unique<TableSnapshotReader>(*this, context_.output, /*includes_sessions=*/true);
 }
 
 uint64_t ReplicatedTable::AppendRecord(Bytes record) {

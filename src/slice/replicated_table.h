@@ -48,6 +48,16 @@ class ReplicatedTable : private nat::SessionDelegate {
   const Closure& closure() const { return closure_; }
   MapVersion GetVersionFloor() const { return version_floor_; }
 
+  // Whether it has all of the slice's committed state, so that the next process must restore it.
+  bool holds_slice() const { return holds_slice_; }
+  void SetHoldsSlice() { holds_slice_ = true; }
+  // Fills the empty table with that of the previous process.
+  absl::Status Restore(Time now, const nat::SavedTable& saved);
+  // Keeps `record` for the next process, unless it is one of the session table's.
+  void SaveRecord(Time now, Bytes record);
+  // Replaces the saved records with a snapshot in steps. Returns the time of the next call.
+  Time CompactSavedRecords(Time now);
+
   // As buddy or learner. `bytes` are a log record, or a snapshot chunk with `position` 0.
   absl::Status ApplyRecord(Time now, Bytes bytes, replication::RecordPosition position);
   void PrefetchRecords(std::span<const Bytes> records) const;
@@ -66,6 +76,7 @@ class ReplicatedTable : private nat::SessionDelegate {
   std::unique_ptr<replication::SnapshotReader> StartSnapshot() const;
 
  private:
+  absl::Status ApplyToPart(Time now, Bytes bytes, replication::RecordPosition position);
   uint64_t AppendRecord(Bytes record) override;
   void HandleFirstSession(VmId vm) override;
   void HandleSessionConfirmed(Time now, nat::Session& session) override;
@@ -75,11 +86,14 @@ class ReplicatedTable : private nat::SessionDelegate {
   const SliceContext& context_;
 
   nat::SessionReplica nat_;
+  nat::RecordLog saved_records_{sessions().storage()};
   ReferralTable referrals_;
   RateBuckets rate_buckets_;
   Closure closure_{context_};
   AddressTable addresses_{nat_.table()};
   MapVersion version_floor_ = 0;
+  bool holds_slice_ = false;
+  std::unique_ptr<replication::SnapshotReader> compaction_;
   replication::Log* log_ = nullptr;
   SessionObserver* observer_ = nullptr;
   replication::LogIndex last_record_index_ = 0;

@@ -42,6 +42,15 @@ std::unique_ptr<ReplicatedTable> Slice::CreateTable(Time now) {
                                            fast_slice_);
 }
 
+absl::Status Slice::Restore(Time now, const nat::SavedTable& saved) {
+  RETURN_IF_ERROR(table_->Restore(now, saved));
+  // An owner adds the lease to this time, which covers the previous process's XDP program.
+  table_->sessions().lifetimes().RecordUnseenPackets(now);
+  table_->SetHoldsSlice();
+  fast_slice_.PrepareChange(*table_, /*is_owner=*/false);
+  return absl::OkStatus();
+}
+
 void Slice::ReplaceTable(std::unique_ptr<ReplicatedTable> table) {
   std::swap(table_, table);
   fast_slice_.PrepareChange(*table_, /*is_owner=*/false);
@@ -123,7 +132,7 @@ Time Slice::Poll(Time now, InputState input_state) {
   return std::min(
       {ownership_ ? ownership_->Poll(now, input_state) : table_->sessions().EndDueQuarantines(now),
        context_.outbound_reassembler.Poll(now), context_.inbound_reassembler.Poll(now),
-       ReleaseRetiredMemory(now), PopulateStagingMemory(now)});
+       table_->CompactSavedRecords(now), ReleaseRetiredMemory(now), PopulateStagingMemory(now)});
 }
 
 void Slice::HandleDetach(VmId vm) {
@@ -257,6 +266,7 @@ FlowTrace Slice::TraceFlow(Time now, const packet::FlowKey& flow) const {
 
 void Slice::StartOwning(Time now, Epoch epoch, replication::OwnershipCause cause,
                         replication::Log& log) {
+  table_->SetHoldsSlice();
   fast_slice_.PrepareChange(*table_, /*is_owner=*/true);
   if (outages_ != nullptr) table_->sessions().lifetimes().SetOutageHistory(*outages_);
   if (detaches_ != nullptr) table_->nat().expiry().SetDetachHistory(*detaches_);
@@ -300,7 +310,10 @@ absl::Status Slice::ApplySnapshotChunk(Time now, Bytes chunk) {
   return staging_table_->ApplyRecord(now, chunk, /*position=*/0);
 }
 
-void Slice::InstallStaging(Time /*now*/) { ReplaceTable(std::move(staging_table_)); }
+void Slice::InstallStaging(Time /*now*/) {
+  staging_table_->SetHoldsSlice();
+  ReplaceTable(std::move(staging_table_));
+}
 
 void Slice::DiscardStaging() { RetireTable(std::move(staging_table_)); }
 

@@ -30,6 +30,9 @@ class Slice final : public replication::ReplicatedState {
         store::SliceKind kind = store::SliceKind::kNative);
   ~Slice() override;
 
+  // Fills the empty table with that of the previous process.
+  absl::Status Restore(Time now, const nat::SavedTable& saved);
+
   // In every role. The first three are cheap if nothing has changed.
 
   // Ignores a null `map` and one with an older version than the current one.
@@ -109,6 +112,8 @@ class Slice final : public replication::ReplicatedState {
   void InstallStaging(Time now) override;
   void DiscardStaging() override;
   void Clear() override;
+  void SaveReplica(Bytes replica) override { fast_slice_.SaveReplica(replica); }
+  void SaveRecord(Bytes record) override { table_->SaveRecord(context_.output.GetTime(), record); }
 
  private:
   std::unique_ptr<ReplicatedTable> CreateTable(Time now);

@@ -20,6 +20,8 @@ class SliceOutput {
   virtual ~SliceOutput() = default;
 
   // Whether the owner's lease is valid, so that packets which have waited may be translated.
+  // Of the driver's current call.
+  virtual Time GetTime() const = 0;
   virtual bool HasLease(Time now) const = 0;
 
   // See store::MayHaveLostFlows(). A closure lasts only while this is true.

@@ -243,6 +243,25 @@ absl::StatusOr<std::vector<SliceRecord>> MakeSliceRecords(const ClusterState& st
   return records;
 }
 
+absl::StatusOr<Transaction> PlanResumption(const ClusterState& state,
+                                           ShardRegistration registration) {
+  const ShardRegistration* previous = state.registrations.Find(registration.id);
+  if (previous != nullptr && previous->incarnation > registration.incarnation) {
+    return MakeFailedPrecondition("a newer process has registered as {}",
+                                  ToString(registration.id));
+  }
+  if (previous != nullptr)
+    registration.lost_timeout = std::max(registration.lost_timeout, previous->lost_timeout);
+  Transaction transaction;
+  AddCompareAndSwap(transaction, registration, GetRevision(previous));
+  const ShardIntent* intent = state.intents.Find(registration.id);
+  if (intent != nullptr && intent->evacuated_incarnation == registration.incarnation) {
+    UpdateIntent(state, registration.id, transaction,
+                 [](ShardIntent& updated) { updated.evacuated_incarnation = 0; });
+  }
+  return transaction;
+}
+
 absl::StatusOr<Transaction> PlanSliceCreation(const ClusterState& state, ShardId shard,
                                               int slice_count, const SeenSlices& seen_slices) {
   if (slice_count < 1 || slice_count > kMaxSliceCount ||

@@ -19,6 +19,10 @@ inline constexpr int kDefaultSliceCount = 4;
 // if the shard is a member with another prefix.
 absl::StatusOr<Transaction> PlanRegistration(const ClusterState& state,
                                              ShardRegistration& registration);
+// The same for a process that continues from the tables of `registration.incarnation`. It ends that
+// incarnation's evacuation, and fails if a later one has registered.
+absl::StatusOr<Transaction> PlanResumption(const ClusterState& state,
+                                           ShardRegistration registration);
 
 // Slices that some node has seen in a placement map.
 using SeenSlices = std::set<std::pair<Ipv4Prefix, SliceId>>;

@@ -19,6 +19,8 @@ namespace shardnat::store {
 //
 // If the store loses data, the revisions follow it backwards. Every table keeps the newest records
 // that this process has seen, and `repairs` writes those back.
+//
+// A table that workers read must also be in shard::ShardSaver::SaveClusterState().
 struct ClusterState {
   Revision revision = 0;
   RecordTable<ShardRegistration> registrations;

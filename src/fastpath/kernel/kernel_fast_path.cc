@@ -30,6 +30,8 @@ constexpr const char* kMapName<IndexBucket> = "buckets";
 template <>
 constexpr const char* kMapName<AddressBucket> = "addresses";
 template <>
+constexpr const char* kMapName<nat::Block> = "blocks";
+template <>
 constexpr const char* kMapName<CpuEntry> = "cpus";
 template <>
 constexpr const char* kMapName<AdmissionEntry> = "admissions";
@@ -37,13 +39,17 @@ constexpr const char* kMapName<AdmissionEntry> = "admissions";
 }  // namespace
 
 template <typename Entry>
-absl::Status KernelFastPath::PrepareTable(uint32_t entry_count) {
+absl::Status KernelFastPath::PrepareTable(uint32_t entry_count,
+                                          const std::filesystem::path& pin_directory) {
   if constexpr (kChunkSize<Entry> == 0) {
     object_->SetEntryCount(kMapName<Entry>, entry_count);
   } else {
+    bpf::Object* object = std::is_same_v<Entry, nat::Block> ? nullptr : object_.get();
+    constexpr bool kIsSaved = !std::is_same_v<Entry, VmEntry>;
     ASSIGN_OR_RETURN(chunked_arrays_[kMapName<Entry>],
-                     bpf::ChunkedArray::Create(*object_, kMapName<Entry>,
-                                               {sizeof(Entry), entry_count, kChunkSize<Entry>}));
+                     bpf::ChunkedArray::Create(object, kMapName<Entry>,
+                                               {sizeof(Entry), entry_count, kChunkSize<Entry>},
+                                               kIsSaved ? pin_directory : std::filesystem::path()));
   }
   return absl::OkStatus();
 }
@@ -61,7 +67,8 @@ absl::Status KernelFastPath::MapTable(std::span<Entry>& table) {
 }
 
 absl::StatusOr<KernelFastPath> KernelFastPath::Load(const Config& config, const Listener& listener,
-                                                    uint32_t queue_byte_count, Random& random) {
+                                                    uint32_t queue_byte_count, Random& random,
+                                                    const std::filesystem::path& pin_directory) {
   const uint32_t cpu_count = bpf::GetPossibleCpuCount();
   KernelFastPath path;
   for (uint32_t index = 0; index < 2 * config.worker_count; ++index) {
@@ -71,7 +78,7 @@ absl::StatusOr<KernelFastPath> KernelFastPath::Load(const Config& config, const 
   bpf::Object& object = *path.object_;
   absl::Status status;
   path.tables_.VisitTables([&]<typename Entry>(std::span<Entry>&) {
-    status.Update(path.PrepareTable<Entry>(GetEntryCount<Entry>(config, cpu_count)));
+    status.Update(path.PrepareTable<Entry>(GetEntryCount<Entry>(config, cpu_count), pin_directory));
   });
   RETURN_IF_ERROR(status);
   object.SetEntryCount("token_buckets", kMaxAccountCount);
@@ -103,6 +110,19 @@ absl::Status KernelFastPath::ConnectQueues() const {
                             "cannot give queue {} to the XDP program", index));
   }
   return absl::OkStatus();
+}
+
+absl::StatusOr<std::unique_ptr<bpf::PinnedChunks>> MapPinnedSessions(
+    const std::filesystem::path& pin_directory) {
+  return bpf::PinnedChunks::Map(pin_directory, kMapName<Session>,
+                                {sizeof(Session), IndexKey::kMaxEntryIndex, kChunkSize<Session>});
+}
+
+absl::StatusOr<std::unique_ptr<bpf::PinnedChunks>> MapPinnedBlocks(
+    const std::filesystem::path& pin_directory) {
+  return bpf::PinnedChunks::Map(
+      pin_directory, kMapName<nat::Block>,
+      {sizeof(nat::Block), kMaxBlocksPerWorker * (kMaxWorkerCount + 1), kChunkSize<nat::Block>});
 }
 
 }  // namespace shardnat::fastpath

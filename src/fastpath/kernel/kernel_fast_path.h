@@ -19,8 +19,10 @@ namespace shardnat::fastpath {
 class KernelFastPath {
  public:
   // `config` must be valid. Each worker gets two queues of `queue_byte_count`, a power of two.
+  // The sessions and the blocks are pinned in `pin_directory`, unless that is empty.
   static absl::StatusOr<KernelFastPath> Load(const Config& config, const Listener& listener,
-                                             uint32_t queue_byte_count, Random& random);
+                                             uint32_t queue_byte_count, Random& random,
+                                             const std::filesystem::path& pin_directory = {});
 
   const bpf::Object& object() const { return *object_; }
   const TableSet& tables() const { return tables_; }
@@ -40,7 +42,7 @@ class KernelFastPath {
 
   // Before and after the program is loaded.
   template <typename Entry>
-  absl::Status PrepareTable(uint32_t entry_count);
+  absl::Status PrepareTable(uint32_t entry_count, const std::filesystem::path& pin_directory);
   template <typename Entry>
   absl::Status MapTable(std::span<Entry>& table);
   absl::Status ConnectQueues() const;
@@ -51,5 +53,11 @@ class KernelFastPath {
   std::span<bpf::WakeupState> wakeup_states_;
   TableSet tables_;
 };
+
+// These two read what a KernelFastPath with any valid Config has pinned.
+absl::StatusOr<std::unique_ptr<bpf::PinnedChunks>> MapPinnedSessions(
+    const std::filesystem::path& pin_directory);
+absl::StatusOr<std::unique_ptr<bpf::PinnedChunks>> MapPinnedBlocks(
+    const std::filesystem::path& pin_directory);
 
 }  // namespace shardnat::fastpath

@@ -86,7 +86,7 @@ VmLocation TestFlow::GetLocation() const {
 
 TestWorker::TestWorker(const TableSet& tables, uint32_t worker_index)
     : vms(tables, worker_index, [this](VmId vm) { return locations[vm]; }),
-      pool(tables.GetSessionMemory(), worker_index, vms),
+      pool(tables.GetSessionMemory(), tables.GetBlockMemory(worker_index), worker_index, vms),
       slice(tables, static_cast<SliceId>(worker_index),
             TestFlow::GetPrefix(static_cast<SliceId>(worker_index))) {
   SetClusterKeys(tables, {&GetTestKey(), 1});

@@ -104,7 +104,10 @@ void ReleaseFullTable(benchmark::State& state) {
 void RefuseFlow(benchmark::State& state) {
   Random random(1);
   Arena arena;
-  PortAllocator allocator(arena, {}, PortSpace({kExamplePublicAddress, kPrefixLength}, {}), random);
+  BlockPool blocks({arena.AllocateArray<Block>(1 << 16)});
+  const TableStorage storage(blocks, /*table=*/1);
+  PortAllocator allocator(arena, storage, {}, PortSpace({kExamplePublicAddress, kPrefixLength}, {}),
+                          random);
   uint32_t number = 0;
   const auto choose_port = [&] {
     return allocator.ChoosePort(MakeExampleFlow(++number), VmId{1}, random);

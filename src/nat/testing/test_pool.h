@@ -5,11 +5,18 @@
 
 namespace shardnat::nat {
 
-// A pool for one worker, which no fast path reads and which has room for any number of VMs.
-class TestPool : private VmRegistry {
+class UnlimitedVms : public VmRegistry {
+  std::optional<uint32_t> AddReference(VmId /*vm*/) override { return 0; }
+  void RemoveReference(uint32_t /*vm_index*/) override {}
+  bool HasRoom() const override { return true; }
+};
+
+// A pool for one worker, which no fast path reads.
+class TestPool {
  public:
   // `capacity` is a multiple of kSessionsPerPage.
-  explicit TestPool(uint32_t capacity = 1 << 20) : pool(AllocateMemory(capacity), 0, *this) {}
+  explicit TestPool(uint32_t capacity = 1 << 20)
+      : memory(AllocateMemory(capacity)), pool(memory, {blocks}, 0, vms_) {}
 
  private:
   SessionMemory AllocateMemory(uint32_t capacity) {
@@ -19,13 +26,12 @@ class TestPool : private VmRegistry {
             .index = {{0x243f'6a88'85a3'08d3, 0x1319'8a2e'0370'7345}, bucket_count, 1},
             .capacity_per_worker = capacity};
   }
-  std::optional<uint32_t> AddReference(VmId /*vm*/) override { return 0; }
-  void RemoveReference(uint32_t /*vm_index*/) override {}
-  bool HasRoom() const override { return true; }
-
   Arena arena_;
+  UnlimitedVms vms_;
 
  public:
+  const SessionMemory memory;
+  const std::span<Block> blocks = arena_.AllocateArray<Block>(1 << 16);
   SessionPool pool;
 };
 

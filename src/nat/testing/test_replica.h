@@ -32,6 +32,7 @@ class TestReplica : private SessionDelegate,
       : SessionReplica(settings, {kExamplePublicAddress, prefix_length},
                        Random(now.time_since_epoch().count()), now, *this, pool, flow_events) {}
 
+  const TestPool& GetPool() const { return *this; }
   uint64_t AppendRecord(Bytes record) override;
   void HandleSessionConfirmed(Time /*now*/, Session& /*session*/) override { ++confirmed_count; }
   void HandleSessionRemoved(Time /*now*/, SessionId /*id*/, const Session& /*session*/) override {

@@ -24,7 +24,7 @@ struct FastPath {
   nat::Arena arena;
   fastpath::TableSet tables = fastpath::TableSet::Allocate({}, random, arena);
   fastpath::VmWriter vm_writer{tables, 0, [](VmId /*vm*/) { return fastpath::VmLocation(); }};
-  nat::SessionPool pool{tables.GetSessionMemory(), 0, vm_writer};
+  nat::SessionPool pool{tables.GetSessionMemory(), tables.GetBlockMemory(0), 0, vm_writer};
   FastSlice slice{tables, pool, kSliceA, GetPrefix(kSliceA)};
 };
 
@@ -119,6 +119,7 @@ class ReplicaPair : private SliceOutput, private quota::FakeLog {
   void SendDelivery(VmId, TenantId, Bytes, tunnel::TransitHistory) override {
     untranslated_flows_ = untranslated_flows_.subspan(1);
   }
+  Time GetTime() const override { return {}; }
   bool HasLease(Time) const override { return true; }
   void SendRedirect(const tunnel::Redirect&) override {}
   void SendLookup(const PacketHeader&, Bytes) override {}

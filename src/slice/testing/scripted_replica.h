@@ -82,7 +82,7 @@ class ScriptedReplica : private SliceOutput {
   nat::Arena arena;
   fastpath::TableSet tables;
   fastpath::VmWriter vm_writer{tables, 0, [this](VmId /*vm*/) { return vm_location; }};
-  nat::SessionPool pool{tables.GetSessionMemory(), 0, vm_writer};
+  nat::SessionPool pool{tables.GetSessionMemory(), tables.GetBlockMemory(0), 0, vm_writer};
   FastSlice fast_slice;
   Slice slice;
   // If so, it gets the activity reports of a buddy that translates nothing.
@@ -102,6 +102,7 @@ class ScriptedReplica : private SliceOutput {
  private:
   void PullIdleBuddysReport();
 
+  Time GetTime() const override { return now; }
   bool HasLease(Time /*now*/) const override { return has_lease; }
   void SendEgress(Bytes packet, tunnel::TransitHistory /*history*/) override {
     egress.emplace_back(packet::ParsePacket(packet));
