@@ -1,81 +1,78 @@
 #include "shard/worker_context.h"
 
-#include "replication/messages.h"
-    =======
 #include "base/mix_bits.h"
-    >>>>>>> 98f6e23e (Keep all of a replica's state in memory that can outlive the process)
+#include "replication/messages.h"
 #include "wire/records.h"
 
-    namespace shardnat::shard {
-  static_assert(replication::kMaxMessageSize <= wire::GetMaxBodySize(wire::kMinUnderlayMtu));
+namespace shardnat::shard {
+static_assert(replication::kMaxMessageSize <= wire::GetMaxBodySize(wire::kMinUnderlayMtu));
 
-  WorkerContext::WorkerContext(
-      const ShardConfig& shard_config, Incarnation incarnation, int worker_index, Random random,
-      const WorkerServices& services, wire::LinkHandler& link_handler,
-      DataPath::Handler& data_path_handler, StoreRelay::ResultHandler handle_store_result)
-      : config(shard_config),
-        flow_events(services.flow_events),
-        observe_refusal(services.observe_refusal),
-        links({wire::MakePeerId(config.id, worker_index), incarnation, config.cluster_keys,
-               config.link},
-              std::move(random), services.sender, services.events, link_handler),
-        announcer(links, config.routers, services.export_routes),
-        peers(links),
-        // The answers to the previous process's requests must match none of this one's.
-        store_relay({config.id, incarnation ^ MixBits(services.restart_count)}, worker_index,
-                    services.store, links, peers, std::move(handle_store_result)),
-        map_source(config.id, peers, config.link.shard_heartbeat.GetTimeout() / 2),
-        replicas{{config.id, incarnation},
-                 config.replication,
-                 config.link.shard_heartbeat.interval,
-                 *this,
-                 store_relay,
-                 services.events},
-        data_path(config, incarnation, worker_index, services.data_path, announcer, map_source,
-                  services.sender, services.events, data_path_handler) {
-    data_path.hosts().SetIsolationCheck([this] { return peers.AreAllLinksDown(); });
-    data_path.hosts().SetRegistrationFinder([this](ShardId shard) {
-      store_relay.RequestRegistration(shard);  // No link shows that a relay has restarted.
-      return peers.FindRegistration(*cluster_state, shard);
-    });
-  }
+WorkerContext::WorkerContext(const ShardConfig& shard_config, Incarnation incarnation,
+                             int worker_index, Random random, const WorkerServices& services,
+                             wire::LinkHandler& link_handler, DataPath::Handler& data_path_handler,
+                             StoreRelay::ResultHandler handle_store_result)
+    : config(shard_config),
+      flow_events(services.flow_events),
+      observe_refusal(services.observe_refusal),
+      links({wire::MakePeerId(config.id, worker_index), incarnation, config.cluster_keys,
+             config.link},
+            std::move(random), services.sender, services.events, link_handler),
+      announcer(links, config.routers, services.export_routes),
+      peers(links),
+      // The answers to the previous process's requests must match none of this one's.
+      store_relay({config.id, incarnation ^ MixBits(services.restart_count)}, worker_index,
+                  services.store, links, peers, std::move(handle_store_result)),
+      map_source(config.id, peers, config.link.shard_heartbeat.GetTimeout() / 2),
+      replicas{{config.id, incarnation},
+               config.replication,
+               config.link.shard_heartbeat.interval,
+               *this,
+               store_relay,
+               services.events},
+      data_path(config, incarnation, worker_index, services.data_path, announcer, map_source,
+                services.sender, services.events, data_path_handler) {
+  data_path.hosts().SetIsolationCheck([this] { return peers.AreAllLinksDown(); });
+  data_path.hosts().SetRegistrationFinder([this](ShardId shard) {
+    store_relay.RequestRegistration(shard);  // No link shows that a relay has restarted.
+    return peers.FindRegistration(*cluster_state, shard);
+  });
+}
 
-  wire::Link* WorkerContext::UsePeerLink(SliceId slice, ShardId shard) {
-    wire::Link* link =
-        shard == config.id ? nullptr : peers.UseLink(now, *cluster_state, shard, slice);
-    if (link != nullptr) link->PublishState(wire::EncodeRecord(uplink_report));
-    return link;
-  }
+wire::Link* WorkerContext::UsePeerLink(SliceId slice, ShardId shard) {
+  wire::Link* link =
+      shard == config.id ? nullptr : peers.UseLink(now, *cluster_state, shard, slice);
+  if (link != nullptr) link->PublishState(wire::EncodeRecord(uplink_report));
+  return link;
+}
 
-  void WorkerContext::SendToPeer(SliceId slice, ShardId shard, Bytes message) {
-    wire::Link* link = UsePeerLink(slice, shard);
-    if (link == nullptr) return;
-    if (replication::IsDeferrable(message)) {
-      link->DeferMessage(wire::FrameType::kReplication, message, replication::kMaxDeferral);
-    } else {
-      link->SendMessage(wire::FrameType::kReplication, message);
-    }
+void WorkerContext::SendToPeer(SliceId slice, ShardId shard, Bytes message) {
+  wire::Link* link = UsePeerLink(slice, shard);
+  if (link == nullptr) return;
+  if (replication::IsDeferrable(message)) {
+    link->DeferMessage(wire::FrameType::kReplication, message, replication::kMaxDeferral);
+  } else {
+    link->SendMessage(wire::FrameType::kReplication, message);
   }
+}
 
-  replication::PeerLink WorkerContext::GetPeerLink(SliceId slice, ShardId shard) {
-    const wire::Link* link = UsePeerLink(slice, shard);
-    if (link == nullptr) return {};
-    return {.is_up = link->IsUp(),
-            .is_degraded = link->IsDegraded(),
-            .has_version_mismatch =
-                !link->IsUp() && link->GetStatus().state == wire::LinkState::kVersionMismatch,
-            .incarnation = link->GetPeerIncarnation(),
-            .uplink = wire::DecodeRecord<replication::UplinkReport>(link->GetPeerState())
-                          .value_or(replication::UplinkReport())};
-  }
+replication::PeerLink WorkerContext::GetPeerLink(SliceId slice, ShardId shard) {
+  const wire::Link* link = UsePeerLink(slice, shard);
+  if (link == nullptr) return {};
+  return {.is_up = link->IsUp(),
+          .is_degraded = link->IsDegraded(),
+          .has_version_mismatch =
+              !link->IsUp() && link->GetStatus().state == wire::LinkState::kVersionMismatch,
+          .incarnation = link->GetPeerIncarnation(),
+          .uplink = wire::DecodeRecord<replication::UplinkReport>(link->GetPeerState())
+                        .value_or(replication::UplinkReport())};
+}
 
-  replication::Health WorkerContext::GetHealth() const {
-    using replication::Health;
-    const size_t healthy_count = announcer.GetHealthyLinkCount();
-    if (healthy_count == 0 && !config.slice_addresses) return Health::kUnusable;
-    return std::min(data_path.GetOutputHealth(), 2 * healthy_count < config.routers.size()
-                                                     ? Health::kImpaired
-                                                     : Health::kHealthy);
-  }
+replication::Health WorkerContext::GetHealth() const {
+  using replication::Health;
+  const size_t healthy_count = announcer.GetHealthyLinkCount();
+  if (healthy_count == 0 && !config.slice_addresses) return Health::kUnusable;
+  return std::min(data_path.GetOutputHealth(),
+                  2 * healthy_count < config.routers.size() ? Health::kImpaired : Health::kHealthy);
+}
 
 }  // namespace shardnat::shard
