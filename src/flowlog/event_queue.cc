@@ -1,20 +1,31 @@
 #include "flowlog/event_queue.h"
 
+#include <sys/mman.h>
+
 #include "flowlog/record_codec.h"
 #include "flowlog/segment_format.h"
 
 namespace shardnat::flowlog {
 
+namespace {
+
+// So many entries of any size fill whole pages.
+constexpr uint64_t kPageSize = 4096;
+
+}  // namespace
+
 EventQueue::EventQueue(size_t capacity, size_t record_size, const ClockConverter& clock)
     : capacity_(capacity),
       entry_size_(kEntryNumberSize + record_size),
       clock_(clock),
-      entries_(std::make_unique_for_overwrite<uint8_t[]>(capacity * entry_size_)) {}
+      entries_(arena_.AllocateArray<uint8_t>(capacity * entry_size_)),
+      group_size_(capacity > kPageSize ? kPageSize : 1) {}
 
 bool EventQueue::TryPush(bool is_owner, auto encode) {
   constexpr uint64_t kPrefetchEntryCount = 16;
   const uint64_t position = write_position_.load(std::memory_order_relaxed);
-  if (position - read_position_.load(std::memory_order_acquire) == capacity_) return false;
+  const uint64_t free_end = read_position_.load(std::memory_order_acquire) & ~(group_size_ - 1);
+  if (position - free_end == capacity_) return false;
   __builtin_prefetch(GetEntry(position + kPrefetchEntryCount));
   const MutableBytes entry(GetEntry(position), entry_size_);
   entry[0] = is_owner ? 1 : 0;
@@ -51,7 +62,12 @@ MutableBytes EventQueue::PeekEntries(size_t max_count) {
 }
 
 void EventQueue::PopEntries(Bytes entries) {
-  read_position_.fetch_add(entries.size() / entry_size_, std::memory_order_release);
+  const uint64_t position = read_position_.load(std::memory_order_relaxed);
+  const uint64_t end = position + entries.size() / entry_size_;
+  for (uint64_t group = position / kPageSize; group_size_ > 1 && group < end / kPageSize; ++group) {
+    madvise(GetEntry(group * kPageSize), kPageSize * entry_size_, MADV_DONTNEED);
+  }
+  read_position_.store(end, std::memory_order_release);
 }
 
 }  // namespace shardnat::flowlog

@@ -2,7 +2,6 @@
 
 #include <atomic>
 #include <cstdint>
-#include <memory>
 
 #include "base/bytes.h"
 #include "flowlog/clock_converter.h"
@@ -42,7 +41,11 @@ class EventQueue final : public nat::FlowEventSink {
   const size_t capacity_;
   const size_t entry_size_;
   const ClockConverter& clock_;
-  const std::unique_ptr<uint8_t[]> entries_;
+  nat::Arena arena_;
+  const MutableBytes entries_;
+  // The consumer frees entries in groups of this many, and returns their pages to the kernel. So
+  // the queue takes memory only for its backlog.
+  const uint64_t group_size_;
   std::atomic<uint64_t> read_position_ = 0;
   // The producer's fields have their own cache line.
   alignas(nat::kCacheLineSize) std::atomic<uint64_t> write_position_ = 0;

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "flowlog/record_codec.h"
+#include "flowlog/segment_format.h"
 
 namespace shardnat::flowlog {
 namespace {
@@ -25,6 +26,22 @@ TEST(EventQueueTest, FullQueueDropsEventsAndNextCoverageStatesIt) {
   EXPECT_EQ(GetTime(pop_record()), WallTime(4s));
   EXPECT_EQ(std::get<CoverageRecord>(pop_record()).last_loss_time, WallTime(6s));
   EXPECT_TRUE(queue.PeekEntries(3).empty());
+}
+
+TEST(EventQueueTest, ReleasedPagesHoldNoUnreadEvent) {
+  constexpr size_t kCapacity = 1 << 14;
+  const ClockConverter clock;
+  EventQueue queue(kCapacity, kRecordSize, clock);
+  for (int round = 0; round < 100; ++round) {
+    const uint64_t dropped_count = queue.GetDroppedCount();
+    while (queue.GetDroppedCount() == dropped_count)
+      queue.ReportFlowEvent(Time(), {.is_owner = true});
+    const MutableBytes entries = queue.PeekEntries(1000);
+    for (size_t offset = 0; offset < entries.size(); offset += kEntryNumberSize + kRecordSize) {
+      ASSERT_EQ(entries[offset], 1);
+    }
+    queue.PopEntries(entries);
+  }
 }
 
 }  // namespace
