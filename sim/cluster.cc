@@ -81,7 +81,7 @@ void Cluster::StartNode(Node node) {
   if (IsRunning(node)) return;
   world_.WriteTrace(TraceLevel::kEvents, "start {}", ToString(node));
   Machine& machine = GetOrCreateMachine(node);
-  ReplaceKernel(machine, nullptr);
+  if (node.kind != Node::Kind::kHost) ReplaceKernel(machine, nullptr);
   switch (node.kind) {
     case Node::Kind::kShard:
       return StartShard(node, machine);
@@ -89,7 +89,7 @@ void Cluster::StartNode(Node node) {
       return StartRouter(node, machine);
     default:
       SHARDNAT_CHECK(node.kind == Node::Kind::kHost);
-      return StartHost(node, *machine.workers.front());
+      return StartHost(node, machine);
   }
 }
 
@@ -146,7 +146,7 @@ void Cluster::StartShard(Node node, Machine& machine) {
   distribute_state(store_.StartWatch(node, distribute_state));
 }
 
-void Cluster::StartHost(Node node, Worker& worker) {
+void Cluster::StartHost(Node node, Machine& machine) {
   const host::HostConfig config{
       .id = static_cast<HostId>(node.index),
       .routers = options_.has_single_homed_hosts
@@ -158,16 +158,20 @@ void Cluster::StartHost(Node node, Worker& worker) {
       .vm_limits = options_.vm_limits};
   AbortOnError(host::ValidateHostConfig(config));
   host::VmPacketSink& sink = *this;
-  host::FlowMemory& flow_memory = GetOrCreateMachine(node).flow_memory;
-  if (flow_memory.bytes == nullptr) flow_memory = host::AllocateFlowMemory();
-  placement::MapPointer& saved_map = GetOrCreateMachine(node).saved_map;
+  Worker& worker = *machine.workers.front();
+  machine.killed_cores.clear();
+  if (machine.kernel == nullptr) {
+    machine.saved_map = nullptr;
+    ReplaceKernel(machine, std::make_unique<HostKernel>(options_, worker, network_, sink));
+  }
+  HostKernel& kernel = *FindHostKernel(node);
+  placement::MapPointer& saved_map = machine.saved_map;
   worker.Start(std::make_unique<host::HostAgent>(
       config,
       host::HostEnvironment{.listen = GetBaseEndpoint(node),
                             .saved_map = saved_map,
-                            .report_map = [&saved_map](const auto& map) { saved_map = map; },
-                            .flow_memory = flow_memory},
-      world_.random().Fork(), worker, worker, sink));
+                            .report_map = [&saved_map](const auto& map) { saved_map = map; }},
+      world_.random().Fork(), kernel.tables(), kernel.copies(), worker, worker, sink));
   for (const auto& [vm, attachment] : attachments_) {
     if (attachment.host == config.id) SubmitAttachment(attachment);
   }
@@ -186,6 +190,7 @@ void Cluster::KillProcess(Node node) {
   world_.WriteTrace(TraceLevel::kEvents, "the process of {} ends", ToString(node));
   Machine& machine = machines_.at(node);
   AddCounters(ReadCounters(node), machine.counters_before_crashes);
+  if (kAllHosts.Includes(node)) GetHostTables(node).counters() = {};
   if (kAllRouters.Includes(node)) border_router_.HandleStop(GetWorker(node));
   for (const auto& worker : machine.workers) machine.killed_cores.push_back(worker->Stop());
   store_.StopWatch(node);

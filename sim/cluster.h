@@ -9,7 +9,7 @@
 #include "host/host_agent.h"
 #include "shard/shard_worker.h"
 #include "sim/border_router.h"
-#include "sim/kernel.h"
+#include "sim/host_kernel.h"
 #include "sim/options.h"
 #include "sim/store_service.h"
 #include "sim/traffic.h"
@@ -41,7 +41,8 @@ class Cluster final : public Gateway, private host::VmPacketSink, private Packet
   void StartNode(Node node);
   // The loss of the machine.
   void CrashNode(Node node);
-  // Unlike CrashNode(), leaves the node's XDP program running until the next start.
+  // Unlike CrashNode(), leaves the node's programs running until the next start. A host's go on
+  // after that.
   void KillProcess(Node node);
   void PauseNode(Node node, PausePoint point = PausePoint::kBetweenIterations,
                  std::optional<int> worker_index = std::nullopt);
@@ -80,7 +81,7 @@ class Cluster final : public Gateway, private host::VmPacketSink, private Packet
     return *machines_.at(node).workers.at(worker_index);
   }
 
-  host::FlowTable GetFlowTable(Node host) { return machines_.at(host).flow_memory.GetTable(); }
+  host::HostTables& GetHostTables(Node host) const { return FindHostKernel(host)->tables(); }
 
   // Defined in cluster_status.cc. The first two return nothing unless `shard` runs that replica.
   const slice::Slice* FindSlice(Node shard, SliceId slice) const;
@@ -107,14 +108,17 @@ class Cluster final : public Gateway, private host::VmPacketSink, private Packet
     // A killed process runs no destructor, so its tables stay as they are.
     std::vector<std::unique_ptr<NodeCore>> killed_cores;
     CounterMap counters_before_crashes;
-    host::FlowMemory flow_memory;  // These two outlive a host agent.
-    placement::MapPointer saved_map;
+    placement::MapPointer saved_map;  // Of a host agent.
   };
 
   Machine& GetOrCreateMachine(Node node);
   shard::ShardConfig MakeShardConfig(Node node) const;
   void StartShard(Node node, Machine& machine);
-  void StartHost(Node node, Worker& worker);
+  void StartHost(Node node, Machine& machine);
+  // Returns null if the machine is down.
+  HostKernel* FindHostKernel(Node host) const {
+    return dynamic_cast<HostKernel*>(machines_.at(host).kernel.get());
+  }
   void SubmitAttachment(const tunnel::AttachmentToken& attachment);
   void RemoveFromHost(VmId vm);
   // As `vm move` does, for the attachment with `move_counter`.

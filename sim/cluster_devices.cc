@@ -6,7 +6,7 @@
 namespace shardnat::sim {
 namespace {
 
-// From a host agent to its VM, and from a shard to a server.
+// Between a host and its VM, and from a shard to a server.
 constexpr Duration kDeviceDelay = 20us;
 
 std::vector<packet::PacketBuffer> BuildSegments(const packet::LargePacket& large) {
@@ -18,20 +18,15 @@ std::vector<packet::PacketBuffer> BuildSegments(const packet::LargePacket& large
 }  // namespace
 
 void Cluster::SendFromVm(VmId vm, packet::PacketBuffer packet) {
-  const Node host = GetHost(vm);
-  GetWorker(host).QueueDeviceInput([this, host, vm, packet = std::move(packet)](Time now) {
-    transit_checker_.RecordArrival(packet);
-    GetCore<host::HostAgent>(host).ReceiveFromVm(now, vm, std::array{Bytes(packet)});
-  });
+  SendLargeFromVm(vm, std::move(packet), /*segment_size=*/0);
 }
 
 void Cluster::SendLargeFromVm(VmId vm, packet::PacketBuffer packet, uint16_t segment_size) {
-  const Node host = GetHost(vm);
-  GetWorker(host).QueueDeviceInput([=, this, packet = std::move(packet)](Time now) {
-    auto& agent = GetCore<host::HostAgent>(host);
-    const packet::LargePacket large{packet::ParsePacket(packet), segment_size};
-    if (agent.TryReceiveLargeFromVm(now, vm, large)) return;
-    for (const Bytes segment : BuildSegments(large)) agent.ReceiveFromVm(now, vm, {&segment, 1});
+  world_.ScheduleAfter(kDeviceDelay, [=, this, host = GetHost(vm), packet = std::move(packet)] {
+    HostKernel* kernel = FindHostKernel(host);
+    if (kernel == nullptr) return;
+    if (segment_size == 0) transit_checker_.RecordArrival(packet);
+    kernel->TakeVmPacket(vm, packet, segment_size);
   });
 }
 

@@ -23,13 +23,17 @@ class HostsConnector final : public Connector, public EventSink, public host::Vm
       Host& host = hosts_[index];
       host.output = &port;
       host.endpoint = {GetHostAddress(host_index), kHostPort};
+      host.data_path.emplace(host.tables, wire::LinkSettings().replay_ring_bytes, host, *this,
+                             [&host](const host::AgentEvent& event, Bytes packet) {
+                               host.agent->HandleEvent(os::ReadClock(), event, packet);
+                             });
       host.agent = MakeAgent(fabric, host_index, host);
     }
   }
 
   void SendPacket(Time now, uint32_t vm_index, Bytes packet) override {
     Host& host = hosts_[GetHostIndex(vm_index) / lane_count_];
-    host.agent->ReceiveFromVm(now, GetVmId(vm_index), {&packet, 1});
+    host.data_path->ForwardVmPacket(now, GetVmId(vm_index), packet);
     host.PollAgent(now);
   }
 
@@ -56,10 +60,15 @@ class HostsConnector final : public Connector, public EventSink, public host::Vm
         }
       }
     }
-    void PollAgent(Time now) { poll_time = agent->Poll(now, InputState::kDrained); }
+    void PollAgent(Time now) {
+      data_path->Flush();
+      poll_time = agent->Poll(now, InputState::kDrained);
+    }
 
     Port* output = nullptr;
     Endpoint endpoint;
+    host::HostTables tables;
+    std::optional<host::PacketForwarder> data_path;
     std::unique_ptr<host::HostAgent> agent;
     Time poll_time;
   };
@@ -73,7 +82,7 @@ class HostsConnector final : public Connector, public EventSink, public host::Vm
         .host_keys = wire::DeriveNodeKeys(fabric.cluster_keys, wire::PeerKind::kHost, host_index)};
     auto agent = std::make_unique<host::HostAgent>(
         config, host::HostEnvironment{.listen = host.endpoint, .announces_attachments = false},
-        Random::CreateFromEntropy(), host, *this, *this);
+        Random::CreateFromEntropy(), host.tables, *host.data_path, host, *this, *this);
     for (uint32_t index = host_index * kVmsPerHost; GetHostIndex(index) == host_index; ++index) {
       const wire::Attachment attachment = {
           GetVmId(index), static_cast<TenantId>(1 + index / kVmsPerHost % kTenantCount),
@@ -92,7 +101,9 @@ class HostsConnector final : public Connector, public EventSink, public host::Vm
         hosts_.at((udp->destination.address.value - GetHostAddress(0).value) / lane_count_);
     payload_.assign(udp->payload.begin(), udp->payload.end());
     const Datagram datagram = {.source = udp->source, .bytes = payload_};
-    host.agent->Receive(now, {&datagram, 1});
+    if (!host.data_path->ForwardDatagram(now, datagram.source, datagram.bytes)) {
+      host.agent->Receive(now, {&datagram, 1});
+    }
     host.PollAgent(now);
   }
 

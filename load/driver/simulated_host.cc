@@ -8,8 +8,8 @@
 namespace shardnat::load {
 namespace {
 
-// Stands for the queues of the VMs' devices.
-constexpr size_t kMaxQueuedPacketCount = 16'384;
+// Stands for the agent's queue and socket.
+constexpr size_t kMaxQueuedInputCount = 16'384;
 
 }  // namespace
 
@@ -18,6 +18,8 @@ SimulatedHost::SimulatedHost(HostContext& context, uint32_t index, io::UdpSocket
       index_(index),
       socket_(std::move(socket)),
       core_id_(context.loop.AddCore(*this)),
+      data_path_(tables_, context.fabric.link.replay_ring_bytes, *this, *this,
+                 std::bind_front(&SimulatedHost::HandleEvent, this)),
       delay_line_(
           RandomStream(context.config.seed).DeriveStream("host_links").DeriveStream(index)) {
   const Population& population = context.config.population;
@@ -58,30 +60,24 @@ absl::Status SimulatedHost::StartAgent() {
       config,
       host::HostEnvironment{.listen = socket_.GetLocalEndpoint(),
                             .saved_map = saved_map_,
-                            .report_map = [this](const auto& map) { saved_map_ = map; },
-                            .sends_socket_probes = false,
-                            .flow_memory = flow_memory_},
-      Random::CreateFromEntropy(), sender, context_.events, vm_sink);
+                            .report_map = [this](const auto& map) { saved_map_ = map; }},
+      Random::CreateFromEntropy(), tables_, data_path_, sender, context_.events, vm_sink);
   for (const tunnel::AttachmentToken& token : attachments_)
     RETURN_IF_ERROR(agent_->AttachVm(token));
   context_.loop.RequestPoll(core_id_);
-  return SetPaused(false);
+  is_paused_ = false;
+  if (std::exchange(is_reading_, true)) return absl::OkStatus();
+  if (context_.capture != nullptr) {
+    context_.capture->AddHostPort(socket_.GetLocalEndpoint().port, context_.config.id);
+  }
+  return context_.loop.AddInput(core_id_, socket_.GetDescriptor(),
+                                [this] { return ReadBatches([this] { return ReadSocket(); }); });
 }
 
 absl::Status SimulatedHost::SetPaused(bool is_paused) {
-  if (std::exchange(is_paused_, is_paused) == is_paused) return absl::OkStatus();
-  const uint16_t port = socket_.GetLocalEndpoint().port;
-  if (is_paused) {
-    if (context_.capture != nullptr) context_.capture->RemoveHostPort(port);
-    context_.loop.RemoveInput(socket_.GetDescriptor());
-    return absl::OkStatus();
-  }
-  if (context_.capture != nullptr) context_.capture->AddHostPort(port, context_.config.id);
-  has_resumed_ = true;
-  for (const QueuedPacket& packet : std::exchange(queued_packets_, {}))
-    SendFromVm(packet.vm, packet.bytes);
-  return context_.loop.AddInput(core_id_, socket_.GetDescriptor(),
-                                [this] { return ReadBatches([this] { return ReadSocket(); }); });
+  is_paused_ = is_paused;
+  context_.loop.RequestPoll(core_id_);
+  return absl::OkStatus();
 }
 
 void SimulatedHost::AddLinkFault(size_t fault_id, const HostLinkFault& fault) {
@@ -106,15 +102,8 @@ bool SimulatedHost::ActiveFault::AppliesTo(bool is_outbound, Endpoint peer) cons
 }
 
 void SimulatedHost::SendFromVm(uint32_t vm, Bytes packet) {
-  if (agent_ == nullptr) return;
-  if (is_paused_) {
-    if (queued_packets_.size() < kMaxQueuedPacketCount) {
-      queued_packets_.push_back({vm, {packet.begin(), packet.end()}});
-    }
-    return;
-  }
   const HostStopwatch::Scope scope(context_.stopwatch, true);
-  agent_->ReceiveFromVm(scope.GetTime(), VmId{context_.first_vm_id + vm}, {&packet, 1});
+  data_path_.ForwardVmPacket(scope.GetTime(), VmId{context_.first_vm_id + vm}, packet);
   context_.loop.RequestPoll(core_id_);
 }
 
@@ -129,12 +118,10 @@ void SimulatedHost::ReceiveCapturedDatagram(Time arrival_time, Endpoint source, 
 }
 
 void SimulatedHost::Receive(Time now, std::span<const Datagram> datagrams) {
-  if (agent_ == nullptr) return;
-  if (link_faults_.empty() && now >= map_hold_end_) return agent_->Receive(now, datagrams);
   for (const Datagram& datagram : datagrams) {
     if (IsHeldMapChunk(now, datagram.bytes)) continue;
     if (link_faults_.empty()) {
-      agent_->Receive(now, {&datagram, 1});
+      ReceiveDatagram(now, datagram);
     } else {
       ImpairDatagram(now, false, datagram.source, datagram.bytes);
     }
@@ -149,13 +136,40 @@ bool SimulatedHost::IsHeldMapChunk(Time now, Bytes datagram) const {
 }
 
 Time SimulatedHost::Poll(Time /*now*/, InputState input_state) {
-  if (agent_ == nullptr || is_paused_) return kNever;
-  // The event loop has not looked at the socket of an agent that has just resumed.
-  if (std::exchange(has_resumed_, false)) return Time();
   const HostStopwatch::Scope scope(context_.stopwatch, true);
-  ReleaseDelayedDatagrams(scope.GetTime());
-  const Time poll_time = agent_->Poll(scope.GetTime(), input_state);
-  return std::min(poll_time, delay_line_.GetNextDueTime());
+  const Time now = scope.GetTime();
+  ReleaseDelayedDatagrams(now);
+  data_path_.Flush();
+  if (agent_ == nullptr || is_paused_) return delay_line_.GetNextDueTime();
+  for (QueuedInput& input : std::exchange(queued_inputs_, {})) {
+    if (input.event) {
+      agent_->HandleEvent(now, *input.event, input.bytes);
+    } else {
+      const Datagram datagram{.bytes = input.bytes,
+                              .wait_time = std::max(now - input.arrival_time, Duration{})};
+      agent_->Receive(now, {&datagram, 1});
+    }
+  }
+  return std::min(agent_->Poll(now, input_state), delay_line_.GetNextDueTime());
+}
+
+void SimulatedHost::ReceiveDatagram(Time now, const Datagram& datagram) {
+  if (data_path_.ForwardDatagram(now, datagram.source, datagram.bytes, datagram.wait_time) ||
+      agent_ == nullptr) {
+    return;
+  }
+  QueueInput(
+      {std::nullopt, {datagram.bytes.begin(), datagram.bytes.end()}, now - datagram.wait_time});
+}
+
+void SimulatedHost::HandleEvent(const host::AgentEvent& event, Bytes packet) {
+  if (event.kind != host::AgentEvent::Kind::kWakeup)
+    QueueInput({event, {packet.begin(), packet.end()}});
+}
+
+void SimulatedHost::QueueInput(QueuedInput input) {
+  if (queued_inputs_.size() < kMaxQueuedInputCount) queued_inputs_.push_back(std::move(input));
+  context_.loop.RequestPoll(core_id_);
 }
 
 void SimulatedHost::Send(std::span<const DatagramTrain> trains) {
@@ -217,7 +231,7 @@ void SimulatedHost::ReleaseDelayedDatagrams(Time now) {
       TransmitDatagrams({&train, 1});
     } else {
       const Datagram datagram{.source = delayed->peer, .bytes = delayed->bytes};
-      agent_->Receive(os::ReadClock(), {&datagram, 1});
+      ReceiveDatagram(os::ReadClock(), datagram);
     }
   }
 }

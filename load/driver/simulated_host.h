@@ -24,7 +24,8 @@ struct HostLinkFault {
   std::set<Ipv4Address> shard_addresses;
 };
 
-// A real host agent with its own socket, between simulated VMs and a layer that injects faults.
+// A real host agent and data path with their own socket, between simulated VMs and a layer that
+// injects faults.
 class SimulatedHost final : public NodeCore, private DatagramSender, private host::VmPacketSink {
  public:
   // Adds the host to the context's event loop. Its agent does not run before StartAgent().
@@ -38,10 +39,10 @@ class SimulatedHost final : public NodeCore, private DatagramSender, private hos
   // Those of the host's VMs. They stay valid across restarts of the agent.
   const std::vector<tunnel::AttachmentToken>& GetAttachments() const { return attachments_; }
 
-  // Starts a new agent with no state but its attachments and its table of connections.
+  // Starts a new agent on the tables of the data path, which runs on without one.
   absl::Status StartAgent();
   void StopAgent() { agent_.reset(); }
-  // A paused agent reads neither its socket nor its VMs' packets.
+  // The input of a paused agent waits.
   absl::Status SetPaused(bool is_paused);
   void HoldMapUntil(Time time) { map_hold_end_ = std::max(map_hold_end_, time); }
   void AddLinkFault(size_t fault_id, const HostLinkFault& fault);
@@ -66,14 +67,19 @@ class SimulatedHost final : public NodeCore, private DatagramSender, private hos
     Endpoint peer;
     std::vector<uint8_t> bytes;
   };
-  struct QueuedPacket {
-    uint32_t vm = 0;
+  // An event, or else a datagram.
+  struct QueuedInput {
+    std::optional<host::AgentEvent> event;
     std::vector<uint8_t> bytes;
+    Time arrival_time;
   };
 
   void Send(std::span<const DatagramTrain> trains) override;
   void WritePacket(VmId vm, Bytes packet) override;
 
+  void ReceiveDatagram(Time now, const Datagram& datagram);
+  void HandleEvent(const host::AgentEvent& event, Bytes packet);
+  void QueueInput(QueuedInput input);
   void TransmitDatagrams(std::span<const DatagramTrain> trains);
   InputState ReadSocket();
   bool IsHeldMapChunk(Time now, Bytes datagram) const;
@@ -86,13 +92,14 @@ class SimulatedHost final : public NodeCore, private DatagramSender, private hos
   io::UdpSocket socket_;
   const io::EventLoop::CoreId core_id_;
   std::vector<tunnel::AttachmentToken> attachments_;
-  const host::FlowMemory flow_memory_ = host::AllocateFlowMemory();  // It outlives an agent.
+  host::HostTables tables_;
+  host::PacketForwarder data_path_;
   placement::MapPointer saved_map_;
   std::unique_ptr<host::HostAgent> agent_;
-  bool is_paused_ = true;
-  bool has_resumed_ = false;  // Since the last Poll().
+  bool is_paused_ = false;
+  bool is_reading_ = false;
   Time map_hold_end_;
-  std::vector<QueuedPacket> queued_packets_;  // From VMs, during a pause.
+  std::vector<QueuedInput> queued_inputs_;  // For the agent's next Poll().
   std::map<Endpoint, uint64_t> sent_byte_counts_;
   std::map<size_t, ActiveFault> link_faults_;
   DelayLine<DelayedDatagram> delay_line_;

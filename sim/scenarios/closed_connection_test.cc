@@ -48,7 +48,7 @@ TEST(ClosedConnectionTest, ConnectionsThatClosedWithoutABuddyEndAndALiveOneStays
     OwnershipScenario sim;
     CloseConnectionsUnnoticed(sim);
     if (does_agent_restart) {
-      sim.cluster().CrashNode(Node::Host(0));
+      sim.cluster().KillProcess(Node::Host(0));
       sim.cluster().StartNode(Node::Host(0));
     }
     TakeOver(sim);

@@ -96,8 +96,7 @@ int CountLossesOfAHostPause(int max_queue_length) {
 
 TEST(OpenFaultIssuesTest, BacklogOfAHostAgentPassesASmallUnderlayQueue) {
   ASSERT_EQ(CountLossesOfAHostPause(/*max_queue_length=*/4096), 0);
-  const int lost_count = CountLossesOfAHostPause(/*max_queue_length=*/256);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
+  EXPECT_EQ(CountLossesOfAHostPause(/*max_queue_length=*/256), 0);
 }
 
 // A gateway that ignores pings at random can ignore such a run of one shard's, and no other's.

@@ -69,7 +69,6 @@ class OverflowScenario : public Scenario {
   void AuditThroughHomes(const Flows& flows) {
     for (int host = 0; host < cluster().options().host_count; ++host) {
       cluster().CrashNode(Node::Host(host));
-      cluster().GetFlowTable(Node::Host(host)).Rebuild([](const auto&) { return false; });
       cluster().StartNode(Node::Host(host));
     }
     ASSERT_TRUE(WaitUntilHealthy());

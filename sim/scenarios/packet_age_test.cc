@@ -97,6 +97,12 @@ TEST(PacketAgeTest, CopyIsNotSentToAShardThatHasFallenSilent) {
   }
 }
 
+// Deliveries wait in the agent's socket only if they arrive by an interface without the programs.
+void PauseAgentThatGetsDeliveries(Scenario& sim) {
+  sim.cluster().GetWorker(Node::Host(0)).SetKernel(nullptr);
+  sim.cluster().PauseNode(Node::Host(0));
+}
+
 class SocketWaitTest : public testing::Test {
  protected:
   // Whether a reply arrives that waits for all shards and then for its host. Each pause lasts the
@@ -111,7 +117,7 @@ class SocketWaitTest : public testing::Test {
     for (const Node shard : shards) sim.cluster().PauseNode(shard);
     sim.traffic().SendPacket(flow, Side::kServer);
     sim.RunFor(max_age * shard_percentage / 100);
-    sim.cluster().PauseNode(Node::Host(0));
+    PauseAgentThatGetsDeliveries(sim);
     for (const Node shard : shards) sim.cluster().ResumeNode(shard);
     sim.RunFor(max_age * host_percentage / 100);
     sim.cluster().ResumeNode(Node::Host(0));
@@ -139,7 +145,7 @@ TEST(PacketAgeTest, HoldOnTheBuddyCountsTowardsTheSameBound) {
     sim.cluster().CrashNode(kShardA);
     sim.traffic().SendPacket(flow, Side::kServer);
     sim.RunFor(kMaxPacketAge * percentage / 100);
-    sim.cluster().PauseNode(Node::Host(0));
+    PauseAgentThatGetsDeliveries(sim);
     sim.network().RemoveRule(takeover);
     sim.RunFor(kMaxPacketAge * percentage / 100);
     sim.cluster().ResumeNode(Node::Host(0));

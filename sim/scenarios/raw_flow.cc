@@ -43,11 +43,16 @@ bool RawFlow::IsTranslated(Side sender, const packet::PacketSpec& spec) {
 }
 
 void SendCopyBehindHost(Scenario& sim, Node host, VmId vm, packet::PacketBuffer packet) {
-  host::FlowTable table = sim.cluster().GetFlowTable(host);
+  host::FlowStore flows(sim.cluster().GetHostTables(host),
+                        sim.cluster().options().vm_limits.flow_count, 0);
+  const auto replace_entry = [&](const host::FlowEntry& entry) {
+    if (const auto stored = flows.FindEntry(entry.id)) {
+      host::FlowSnapshot changed{entry, stored->revision};
+      flows.ReplaceEntry(changed);
+    }
+  };
   std::vector<host::FlowEntry> saved_entries;
-  for (host::FlowIndex index = 1; index <= table.header().used_count; ++index) {
-    saved_entries.push_back(table.GetEntry(index));
-  }
+  flows.VisitEntries([&](const host::FlowEntry& entry) { saved_entries.push_back(entry); });
   // As a retransmission, a SYN gets no new connection number, which no copy could have.
   const packet::PacketView view = packet::ParsePacket(packet);
   for (host::FlowEntry entry : saved_entries) {
@@ -55,14 +60,11 @@ void SendCopyBehindHost(Scenario& sim, Node host, VmId vm, packet::PacketBuffer 
     if (!view.IsInitialSyn() || syn.value().id != entry.id) continue;
     entry.tcp = {};
     entry.tcp.TrackSyn(syn->segment);
-    host::UpdateEntry(table, table.FindEntry(entry.id), entry);
+    replace_entry(entry);
   }
   sim.cluster().SendFromVm(vm, std::move(packet));
   sim.RunFor(10ms);
-  for (const host::FlowEntry& entry : saved_entries) {
-    const host::FlowIndex index = table.FindEntry(entry.id);
-    if (index != host::kNoFlow) host::UpdateEntry(table, index, entry);
-  }
+  for (const host::FlowEntry& entry : saved_entries) replace_entry(entry);
 }
 
 void DropResetsOfVms(Scenario& sim) {

@@ -96,7 +96,8 @@ std::optional<Fault> FaultInjector::PauseShardsRepeatedly() {
 }
 
 void FaultInjector::StopNode(Node node) {
-  if (DrawBool(random_, 0.5)) return cluster_.CrashNode(node);
+  // The loss of a host's machine would end its VMs.
+  if (DrawBool(random_, 0.5) && node.kind != Node::Kind::kHost) return cluster_.CrashNode(node);
   ++simulation_.counters()["killed_processes"];
   cluster_.KillProcess(node);
 }
@@ -104,6 +105,8 @@ void FaultInjector::StopNode(Node node) {
 Fault FaultInjector::DescribeNodeFailure(Node node, std::function<void()> undo) const {
   // The routers' replay makes a shard's failure lossless for established flows.
   if (node.kind == Node::Kind::kShard) return {std::move(undo), Outage::kNone, Outage::kBrief};
+  // A host's data path needs no agent.
+  if (node.kind == Node::Kind::kHost) return {std::move(undo), Outage::kNone, Outage::kNone};
   if (node.kind == Node::Kind::kRouter && plan_.options.router_count > 1) {
     return {std::move(undo), Outage::kBrief, Outage::kBrief};
   }

@@ -91,6 +91,10 @@ void Object::ReuseMap(const char* map_name, int descriptor) {
   SHARDNAT_CHECK(bpf_map__reuse_fd(GetMap(map_name), descriptor) == 0);
 }
 
+void Object::PinMap(const char* map_name, const std::filesystem::path& directory) {
+  SHARDNAT_CHECK(bpf_map__set_pin_path(GetMap(map_name), (directory / map_name).c_str()) == 0);
+}
+
 absl::Status Object::Load() {
   return CheckLibraryCall(
       [&] { return bpf_object__load(object_); },

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <memory>
 #include <span>
 #include <string>
@@ -29,6 +30,9 @@ class Object {
   void SetInnerMapTemplate(const char* map_name, int descriptor);
   // Uses the existing map of `descriptor` instead of creating one.
   void ReuseMap(const char* map_name, int descriptor);
+  // Uses the map that is pinned under `map_name` in `directory`, or else pins the new one there.
+  // See bpf/pin_directory.h.
+  void PinMap(const char* map_name, const std::filesystem::path& directory);
 
   // Creates the maps and loads the program, which needs CAP_BPF, CAP_NET_ADMIN and CAP_PERFMON.
   absl::Status Load();

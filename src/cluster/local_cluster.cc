@@ -193,7 +193,7 @@ absl::Status LocalCluster::CrashNode(std::string_view name, bool is_silent) cons
   if (is_silent) RETURN_IF_ERROR(SetIsolated(manifest, machine, true));
   RETURN_IF_ERROR(os::SendSignal(machine.process, SIGKILL));
   RETURN_IF_ERROR(WaitForNodeExit(machine));
-  return is_silent ? ResetMachine(machine) : absl::OkStatus();
+  return is_silent ? ResetMachine(manifest, machine) : absl::OkStatus();
 }
 
 absl::Status LocalCluster::StopNode(std::string_view name) const {

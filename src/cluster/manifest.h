@@ -53,11 +53,13 @@ struct Machine {
   bool HasDerivedKeys() const { return kind == MachineKind::kHost; }
   bool RunsNode() const { return kind != MachineKind::kOperator && kind != MachineKind::kGuest; }
   // Whether it runs a node with keys and an admin API.
-  bool RunsShardnat() const { return CanRunXdp() || kind == MachineKind::kHost; }
-  bool CanRunXdp() const { return kind == MachineKind::kShard || kind == MachineKind::kRouter; }
+  bool RunsShardnat() const {
+    return kind == MachineKind::kShard || kind == MachineKind::kRouter ||
+           kind == MachineKind::kHost;
+  }
 };
 
-// A network namespace whose only device is a TUN device of a host agent.
+// A network namespace whose only route is by a TUN device of a host agent.
 struct Vm {
   std::string name;  // "vm-TENANT-HOST".
   VmId id{};         // Below 2^32.

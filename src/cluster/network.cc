@@ -10,7 +10,9 @@
 #include "cluster/namespace_processes.h"
 #include "cluster/network_commands.h"
 #include "cluster/underlay_switch.h"
+#include "host/kernel/kernel_data_path.h"
 #include "os/file.h"
+#include "os/network_namespace.h"
 #include "os/parallel.h"
 #include "os/system_error.h"
 
@@ -84,10 +86,10 @@ absl::Status PrepareRouter(const Machine& router) {
                        fmt::format("route add blackhole {}\n", ToString(kPublicPrefix)));
 }
 
-absl::Status MountTmpfs(const path& directory) {
+absl::Status MountFileSystem(const char* type, const path& directory) {
   RETURN_IF_ERROR(os::CreateDirectories(directory));
-  return os::CheckSystemCall(mount("tmpfs", directory.c_str(), "tmpfs", 0, "mode=0700"),
-                             "cannot mount a tmpfs on {}", directory.native());
+  return os::CheckSystemCall(mount(type, directory.c_str(), type, 0, "mode=0700"),
+                             "cannot mount a {} file system on {}", type, directory.native());
 }
 
 }  // namespace
@@ -96,8 +98,11 @@ path GetRuntimeDirectory(const Manifest& manifest) {
   return fmt::format("/run/{}runtime", manifest.namespace_prefix);
 }
 
+path GetBpfDirectory(const Manifest& manifest) { return GetRuntimeDirectory(manifest) / "bpf"; }
+
 absl::Status CreateNetwork(const Manifest& manifest) {
-  RETURN_IF_ERROR(MountTmpfs(GetRuntimeDirectory(manifest)));
+  RETURN_IF_ERROR(MountFileSystem("tmpfs", GetRuntimeDirectory(manifest)));
+  RETURN_IF_ERROR(MountFileSystem("bpf", GetBpfDirectory(manifest)));
   RETURN_IF_ERROR(CreateNamespaces(manifest.GetNamespaces()));
   if (manifest.options.host_count > 0) RETURN_IF_ERROR(AddServerAddresses(manifest));
   RETURN_IF_ERROR(ConnectMachines(manifest, 0));
@@ -121,14 +126,25 @@ absl::Status ConfigureInternetDevice(const Manifest& manifest) {
                        fmt::format("address add {}/32 dev eth0\n", ToString(kFirstServerAddress)));
 }
 
-absl::Status ResetMachine(const Machine& machine) {
+absl::Status ResetMachine(const Manifest& manifest, const Machine& machine) {
   RETURN_IF_ERROR(KillProcessesInNamespaces({&machine.network_namespace, 1}));
+  const path pins = GetBpfDirectory(manifest) / machine.name;
+  if (machine.kind == MachineKind::kHost) {
+    RETURN_IF_ERROR(os::RunInNetworkNamespace(machine.network_namespace, [&] {
+      return host::KernelDataPath::Unload(pins, static_cast<HostId>(machine.index));
+    }));
+  }
+  std::error_code error;
+  remove_all(pins, error);
   return RunIpCommands(machine.network_namespace,
                        "link set eth0 xdp off\nroute flush proto bird\n"
                        "route flush table all proto static dev lo\n");
 }
 
 absl::Status DestroyNetwork(const Manifest& manifest) {
+  // Another mount namespace may keep the file system, and with it the pinned memory.
+  std::error_code removal_error;
+  remove_all(GetBpfDirectory(manifest), removal_error);
   umount2(GetRuntimeDirectory(manifest).c_str(), MNT_DETACH);
   rmdir(GetRuntimeDirectory(manifest).c_str());
   std::vector<path> namespaces;

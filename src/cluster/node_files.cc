@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "base/status.h"
+#include "cluster/network.h"
 #include "operations/key_files.h"
 #include "operations/operator_config.h"
 #include "os/file.h"
@@ -54,6 +55,7 @@ toml::table MakeNodeTable(const Manifest& manifest, const Machine& machine) {
   toml::table table{
       {"id", machine.name},
       {"key_file", manifest.GetKeyPath(machine).native()},
+      {"bpf_directory", GetBpfDirectory(manifest).native()},
       {"underlay", toml::table{{"mtu", manifest.options.underlay_mtu}}},
       {"admin",
        toml::table{{"socket", manifest.GetAdminSocketPath(machine).native()},
@@ -73,6 +75,8 @@ toml::table MakeNodeTable(const Manifest& manifest, const Machine& machine) {
   if (machine.kind == MachineKind::kShard) AddShardSettings(manifest, machine, table);
   if (machine.kind == MachineKind::kHost) {
     table.insert("state_directory", ".");
+    // All hosts share this machine's memory.
+    table.insert("flow_capacity", manifest.options.host_count > 4 ? 1 << 17 : 1 << 20);
     table.insert("placement",
                  toml::table{{"map_delay", FormatDuration(manifest.options.map_delay)}});
   }

@@ -102,7 +102,7 @@ absl::Status UnderlaySwitch::ConnectMachine(const Machine& machine) const {
       manifest_->GetSwitchInterfaceIndex(machine) == kTrunkInterfaceIndex;
   if (machine.is_remote) return absl::OkStatus();
   // The trunk carries only XDP frames.
-  const bool sends_frames = machine.CanRunXdp() || manifest_->IsPart();
+  const bool sends_frames = machine.RunsShardnat() || manifest_->IsPart();
   const std::string port = GetSwitchPortName(machine);
   const uint32_t cpu_count = bpf::GetPossibleCpuCount();
   RETURN_IF_ERROR(RunIpCommands(

@@ -1,11 +1,19 @@
 #include "config/host_config.h"
 
+#include <algorithm>
+#include <bit>
 #include <map>
 #include <set>
 
 #include "config/cluster_settings.h"
 
 namespace shardnat::config {
+namespace {
+
+constexpr uint32_t kMinFlowCapacity = 1024;
+constexpr uint32_t kMaxFlowCapacity = 1 << 24;
+
+}  // namespace
 
 absl::StatusOr<HostConfig> LoadHostConfig(const Source& source) {
   ASSIGN_OR_RETURN(TomlReader reader, TomlReader::Load(source));
@@ -21,6 +29,12 @@ absl::StatusOr<HostConfig> LoadHostConfig(const Source& source) {
   reader.Read("vm_limits.packet_rate", core.vm_limits.packet_rate);
   reader.Read("vm_limits.first_packet_rate", core.vm_limits.first_packet_rate);
   reader.Read("vm_limits.flow_count", core.vm_limits.flow_count);
+  // One VM gets at most half of the table.
+  config.flow_capacity = std::clamp(2 * core.vm_limits.flow_count, 2'000'000U, kMaxFlowCapacity);
+  reader.Read("flow_capacity", config.flow_capacity,
+              MakeNumberParser(kMinFlowCapacity, kMaxFlowCapacity));
+  config.flow_capacity = std::bit_ceil(config.flow_capacity);
+  reader.Read("underlay.xdp", config.uses_xdp);
   reader.Read("placement.map_delay", core.map_delay);
   std::filesystem::path state_directory;
   reader.Read("state_directory", state_directory);

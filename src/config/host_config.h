@@ -29,6 +29,8 @@ struct HostConfig {
   host::HostConfig core;
   std::vector<VmConfig> vms;
   ApiSettings api;
+  uint32_t flow_capacity = 0;  // A power of two.
+  bool uses_xdp = true;
   // In `state_directory`; empty without one.
   std::filesystem::path vm_changes_file;
   std::filesystem::path send_clock_file;

@@ -66,6 +66,7 @@ NodeSettings ReadNodeSettings(TomlReader& reader) {
   NodeSettings node = {.document = reader.GetDocument()};
   reader.Read("underlay.socket_buffer_bytes", node.socket_buffer_bytes,
               MakeNumberParser(1 << 16, 1 << 29));
+  reader.Read("bpf_directory", node.bpf_directory);
   reader.Read("admin.socket", node.admin.socket);
   reader.Read("admin.listen", node.admin.listen, ParseEndpoint);
   reader.Read("admin.token_file", node.admin.token_file);

@@ -46,6 +46,8 @@ struct NodeSettings {
   int worker_count = 1;
   // Holds the burst of a replay after a failover.
   int socket_buffer_bytes = 32 << 20;
+  // In a BPF file system. The node pins its tables in a subdirectory with its name.
+  std::filesystem::path bpf_directory = "/run/shardnat/bpf";
   AdminSettings admin;
   ProcessSettings process;
   Event::Severity log_level = Event::Severity::kInfo;

@@ -9,10 +9,12 @@ const tunnel::AttachmentKeys* AttachedVm::FindKeys(const tunnel::AttachmentId& i
   return previous_keys && previous_keys->id == id ? &*previous_keys : nullptr;
 }
 
-AttachmentTable::AttachmentTable(const HostConfig& config, Endpoint endpoint, EventSink& events)
+AttachmentTable::AttachmentTable(const HostConfig& config, Endpoint endpoint, HostTables& tables,
+                                 FlowStore& flows, EventSink& events)
     : id_(config.id),
       endpoint_(endpoint),
-      limits_(config.vm_limits),
+      tables_(tables),
+      flows_(flows),
       events_(events),
       host_keys_(config.host_keys) {}
 
@@ -21,11 +23,13 @@ absl::Status AttachmentTable::AttachVm(const tunnel::AttachmentToken& token) {
     return MakeInvalidArgument("the attachment of VM {} is for {}, but this host is {}",
                                ToNumber(token.vm), ToString(token.host), ToString(id_));
   }
-  if (vms_.size() == kMaxVmCount && !vms_.contains(token.vm)) {
+  const VmSlot slot =
+      vms_.size() < kMaxVmCount || vms_.contains(token.vm) ? FindOrTakeSlot(token.vm) : kNoVmSlot;
+  if (slot == kNoVmSlot) {
     return MakeFailedPrecondition("{} already has the maximum of {} VMs", ToString(id_),
                                   kMaxVmCount);
   }
-  const auto [entry, is_new] = vms_.emplace(token.vm, AttachedVm{.limiter = VmLimiter(limits_)});
+  const auto [entry, is_new] = vms_.emplace(token.vm, AttachedVm{.slot = slot});
   AttachedVm& vm = entry->second;
   if (!is_new && vm.token == token) return absl::OkStatus();
   if (vm.token.tenant != token.tenant || vm.token.inside_address != token.inside_address) {
@@ -36,13 +40,25 @@ absl::Status AttachmentTable::AttachVm(const tunnel::AttachmentToken& token) {
   vm.token = token;
   vm.state = AttachmentState::kPending;
   UnwrapKeys(vm);
+  WriteSettings(vm);
   return absl::OkStatus();
 }
 
 absl::Status AttachmentTable::DetachVm(VmId vm) {
-  if (vms_.erase(vm) != 0) return absl::OkStatus();
+  if (const auto node = vms_.extract(vm)) {
+    FreeSlot(*tables_.GetEntry<VmEntry>(node.mapped().slot));
+    return absl::OkStatus();
+  }
   return MakeError(absl::StatusCode::kNotFound, "VM {} is not attached to {}", ToNumber(vm),
                    ToString(id_));
+}
+
+void AttachmentTable::DetachInheritedVms() {
+  if (tables_.host().vm_count == vms_.size()) return;
+  for (VmEntry& entry : tables_.GetEntries<VmEntry>()) {
+    if (entry.is_used && !vms_.contains(entry.vm)) FreeSlot(entry);
+  }
+  tables_.host().vm_count = vms_.size();
 }
 
 void AttachmentTable::SetHostKeys(wire::KeyRing host_keys) {
@@ -50,6 +66,7 @@ void AttachmentTable::SetHostKeys(wire::KeyRing host_keys) {
   host_keys_ = std::move(host_keys);
   for (auto& [id, vm] : vms_) {
     if (vm.state != AttachmentState::kRejected) UnwrapKeys(vm);
+    WriteSettings(vm);
   }
 }
 
@@ -59,6 +76,7 @@ void AttachmentTable::RecordVerdict(const tunnel::AttachmentId& id, bool is_acce
   // A rejection is final: a shard that accepts the attachment later has yet to see the newer one.
   vm->state = is_accepted ? AttachmentState::kAccepted : AttachmentState::kRejected;
   if (!is_accepted) vm->keys = vm->previous_keys = std::nullopt;
+  WriteSettings(*vm);
 }
 
 AttachedVm* AttachmentTable::FindVm(VmId vm) {
@@ -73,6 +91,35 @@ const AttachedVm* AttachmentTable::FindNextVmWithKeys(VmId vm) const {
     if (entry->second.keys) return &entry->second;
   }
   return nullptr;
+}
+
+VmSlot AttachmentTable::FindOrTakeSlot(VmId vm) {
+  if (const VmSlot slot = FindVmSlot(tables_, vm); slot != kNoVmSlot) return slot;
+  for (uint32_t candidate = 0; candidate < kVmSlotCandidateCount; ++candidate) {
+    const VmSlot slot = GetCandidateSlot(vm, candidate);
+    VmEntry& entry = *tables_.GetEntry<VmEntry>(slot);
+    if (entry.is_used) continue;
+    entry = {.vm = vm};
+    ++tables_.host().vm_count;
+    tunnel::StoreShared(entry.is_used, true);
+    return slot;
+  }
+  return kNoVmSlot;
+}
+
+void AttachmentTable::FreeSlot(VmEntry& entry) {
+  tunnel::StoreShared(entry.is_used, false);
+  tunnel::StoreShared(tables_.host().vm_count, tables_.host().vm_count - 1);
+}
+
+void AttachmentTable::WriteSettings(const AttachedVm& vm) {
+  const auto make_key = [](const std::optional<tunnel::AttachmentKeys>& keys) {
+    return keys ? VmKey{keys->id, keys->tunnel_key, true} : VmKey();
+  };
+  const VmSettings settings{make_key(vm.keys), make_key(vm.previous_keys), vm.token.inside_address,
+                            flows_.GetAttachment(vm.GetKey()).share_index};
+  DoubleBuffered<VmSettings>& stored = tables_.GetEntry<VmEntry>(vm.slot)->settings;
+  if (stored.Get() != settings) stored.Write([&](VmSettings& value) { value = settings; });
 }
 
 void AttachmentTable::UnwrapKeys(AttachedVm& vm) {

@@ -5,10 +5,9 @@
 #include <vector>
 
 #include "base/node_core.h"
-#include "host/datapath/flow_path.h"
+#include "host/flow_store.h"
 #include "host/host_config.h"
 #include "host/host_status.h"
-#include "host/vm_limiter.h"
 #include "tunnel/attachment_token.h"
 
 namespace shardnat::host {
@@ -20,24 +19,25 @@ struct AttachedVm {
   // Shards deliver under the attachment before `token` until they have learned of the new one.
   tunnel::AttachmentToken previous_token;
   std::optional<tunnel::AttachmentKeys> previous_keys;
-  VmLimiter limiter;
-  // The first fragment of a packet decides for its others. These are of the VM's latest.
-  std::pair<uint64_t, uint16_t> fragmented_packet_id;  // The flow hash and the IP ID.
-  FlowVerdict fragmented_packet_verdict;
+  VmSlot slot = kNoVmSlot;
 
   AttachmentKey GetKey() const { return MakeAttachmentKey(token.vm, token.move_counter); }
   // Returns null if `id` names neither attachment.
   const tunnel::AttachmentKeys* FindKeys(const tunnel::AttachmentId& id) const;
 };
 
-// The VMs of a host, with their keys and states.
+// The VMs of a host, with their keys and states. It writes their VmEntry.
 class AttachmentTable {
  public:
-  // `endpoint` is the one on which the host listens. `events` must outlive the table.
-  AttachmentTable(const HostConfig& config, Endpoint endpoint, EventSink& events);
+  // `endpoint` is the one on which the host listens. The references must outlive the table.
+  AttachmentTable(const HostConfig& config, Endpoint endpoint, HostTables& tables, FlowStore& flows,
+                  EventSink& events);
 
   absl::Status AttachVm(const tunnel::AttachmentToken& token);
   absl::Status DetachVm(VmId vm);
+  // Detaches the VMs that an earlier agent has left in the tables, and that were not attached
+  // again.
+  void DetachInheritedVms();
   void SetHostKeys(wire::KeyRing host_keys);
   const wire::KeyRing& host_keys() const { return host_keys_; }
   // Takes a shard's answer to a hello for the attachment `id`.
@@ -50,13 +50,16 @@ class AttachmentTable {
   const std::map<VmId, AttachedVm>& vms() const { return vms_; }
 
  private:
-  static constexpr size_t kMaxVmCount = 16'384;
-
+  // Returns kNoVmSlot if the VM has none and no candidate is free.
+  VmSlot FindOrTakeSlot(VmId vm);
+  void FreeSlot(VmEntry& entry);
   void UnwrapKeys(AttachedVm& vm);
+  void WriteSettings(const AttachedVm& vm);
 
   const HostId id_;
   const Endpoint endpoint_;
-  const VmLimits limits_;
+  HostTables& tables_;
+  FlowStore& flows_;
   EventSink& events_;
   wire::KeyRing host_keys_;
   std::map<VmId, AttachedVm> vms_;

@@ -27,8 +27,7 @@ class CloseRuleTest : public ::testing::Test {
                                                .payload = std::move(payload),
                                                .tcp_options = std::move(options)},
                                               packet::Direction::kOutbound);
-    const FlowVerdict verdict =
-        flows_.TrackOutbound(packet, {ToCoarseTime(now_), 1000}, [](bool) { return true; });
+    const FlowVerdict verdict = flows_.TrackOutbound(packet, {ToCoarseTime(now_), 1000});
     if (!verdict.has_entry)
       importer_.RecordPacketWithoutEntry(packet, packet::Direction::kOutbound);
     return verdict.marks;
@@ -53,9 +52,9 @@ class CloseRuleTest : public ::testing::Test {
   }
   // Returns nothing without an entry.
   std::optional<FlowPhase> GetPhase() const {
-    const FlowEntry* entry =
+    const std::optional<FlowSnapshot> entry =
         flows_.FindEntry({attachment_, MakeTuple(kInside.port, kRemote), packet::Protocol::kTcp});
-    return entry == nullptr ? std::nullopt : std::optional(entry->GetPhase());
+    return entry ? std::optional(entry->GetPhase()) : std::nullopt;
   }
   bool IsLive() const { return GetPhase() == kOpen || GetPhase() == kHalfClosed; }
 
@@ -88,7 +87,8 @@ class CloseRuleTest : public ::testing::Test {
   Time now_{1000s};
   AttachmentKey attachment_ = MakeAttachmentKey(VmId{1}, 0);
   ExportedFlows exported_flows_;
-  FlowStore flows_{AllocateFlowMemory(), 100, 1};
+  HostTables tables_;
+  FlowStore flows_{tables_, 100, 1};
   FlowImporter importer_{flows_};
 
  private:

@@ -2,7 +2,7 @@
 
 namespace shardnat::host {
 
-size_t CopyStore::AddCopy(const Header& header, Bytes datagram, size_t max_byte_count) {
+size_t CopyStore::AddCopy(Time send_time, Bytes datagram, size_t max_byte_count) {
   size_t discarded_count = 0;
   if (blocks_.empty() || blocks_.back().datagrams.size() + datagram.size() > kBlockSize) {
     while (!blocks_.empty() && (blocks_.size() + 1) * kBlockSize > max_byte_count) {
@@ -14,23 +14,22 @@ size_t CopyStore::AddCopy(const Header& header, Bytes datagram, size_t max_byte_
     free_blocks_.pop_back();
   }
   Block& block = blocks_.back();
-  block.entries.emplace_back(header, datagram.size());
+  block.entries.emplace_back(send_time, datagram.size());
   block.datagrams.insert(block.datagrams.end(), datagram.begin(), datagram.end());
   return discarded_count;
 }
 
 void CopyStore::DiscardCopiesBefore(Time send_time) {
-  while (!blocks_.empty() && blocks_.front().entries.back().first.send_time < send_time) {
+  while (!blocks_.empty() && blocks_.front().entries.back().first < send_time) {
     RecycleOldestBlock();
   }
 }
 
-void CopyStore::VisitRound(tunnel::Round round,
-                           absl::FunctionRef<void(const Header&, Bytes)> visit) const {
+void CopyStore::VisitCopies(absl::FunctionRef<void(Time, Bytes)> visit) const {
   for (const Block& block : blocks_) {
     Bytes remaining = block.datagrams;
-    for (const auto& [header, size] : block.entries) {
-      if (header.round == round) visit(header, remaining.first(size));
+    for (const auto& [send_time, size] : block.entries) {
+      visit(send_time, remaining.first(size));
       remaining = remaining.subspan(size);
     }
   }

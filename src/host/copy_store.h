@@ -11,23 +11,17 @@ namespace shardnat::host {
 // The copies of the datagrams that a host has sent to one router, oldest first.
 class CopyStore {
  public:
-  struct Header {
-    Time send_time;
-    uint64_t flow_hash = 0;
-    tunnel::Round round = 0;
-  };
-
   // Returns how many older copies it has discarded to stay within `max_byte_count`.
-  size_t AddCopy(const Header& header, Bytes datagram, size_t max_byte_count);
+  size_t AddCopy(Time send_time, Bytes datagram, size_t max_byte_count);
   void DiscardCopiesBefore(Time send_time);
-  void VisitRound(tunnel::Round round, absl::FunctionRef<void(const Header&, Bytes)> visit) const;
+  void VisitCopies(absl::FunctionRef<void(Time send_time, Bytes datagram)> visit) const;
 
  private:
   // Blocks are reused, so that a steady stream allocates nothing.
   static constexpr size_t kBlockSize = size_t{128} << 10;
 
   struct Block {
-    std::vector<std::pair<Header, size_t>> entries;  // With the size of each datagram.
+    std::vector<std::pair<Time, size_t>> entries;  // The send time and size of each datagram.
     tunnel::Buffer datagrams;
   };
 

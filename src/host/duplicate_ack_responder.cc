@@ -14,8 +14,8 @@ Time DuplicateAckResponder::Poll(
     const auto& [time, id] = due_times_.front();
     if (time > now) return time;
     pending_flows_.erase({id.attachment, id.tuple});
-    const FlowEntry* entry = flows_.FindEntry(id);
-    if (entry != nullptr && entry->tcp.IsIdleAfterAckRun()) send(*entry, entry->tcp.GetLastVmAck());
+    const std::optional<FlowSnapshot> entry = flows_.FindEntry(id);
+    if (entry && entry->tcp.IsIdleAfterAckRun()) send(*entry, entry->tcp.GetLastVmAck());
   }
   return kNever;
 }

@@ -14,6 +14,8 @@ static_assert(sizeof(DnsExchange) <= sizeof(TcpConnection) &&
 // A VM answers before so many segments have arrived, which creates an entry.
 constexpr size_t kMaxLoggedPacketCount = 16;
 constexpr size_t kMaxLoggedFlowCount = 131'072;
+// Each packet can make a merge fail. A connection that is so busy needs none.
+constexpr int kMaxMergeAttemptCount = 16;
 
 constexpr uint32_t MakeFormatWord(packet::Protocol protocol) {
   return kSerializedFlowVersion << 8 | ToNumber(protocol);
@@ -44,6 +46,7 @@ ExportedFlows ExportFlows(const FlowStore& flows, AttachmentKey attachment, bool
 
 void FlowImporter::StartImport(Time now, AttachmentKey attachment) {
   imports_[attachment].deadline = now + kImportTimeout;
+  flows_.SetImporting(true);
 }
 
 void FlowImporter::RecordPacketWithoutEntry(const FlowPacket& packet, packet::Direction direction) {
@@ -58,10 +61,9 @@ void FlowImporter::ImportFlows(Time now, AttachmentKey attachment, const Exporte
     const Tuple tuple{number};
     const FlowId id{attachment, tuple,
                     GetRemote(tuple).port == 0 ? packet::Protocol::kIcmp : packet::Protocol::kUdp};
-    if (flows_.FindEntry(id) != nullptr) continue;
     FlowEntry entry = MakeFlowEntry(id, {.now = ToCoarseTime(now)});
     entry.dns.GiveUp();
-    flows_.StoreEntry(entry);
+    flows_.InsertEntry(entry);
   }
   const auto import = imports_.find(attachment);
   if (import == imports_.end()) return;
@@ -95,16 +97,18 @@ void FlowImporter::ImportConnection(Time now, AttachmentKey attachment, const Im
       }
     }
   }
-  const FlowEntry* existing = flows_.FindEntry(id);
-  if (existing == nullptr) return flows_.StoreEntry(entry);
-  if (!is_tcp) return;
-  FlowEntry merged = *existing;
-  merged.tcp.MergeEarlierState(entry.tcp);
-  flows_.StoreEntry(merged);
+  if (flows_.InsertEntry(entry) || !is_tcp) return;
+  for (int attempt = 0; attempt < kMaxMergeAttemptCount; ++attempt) {
+    std::optional<FlowSnapshot> existing = flows_.FindEntry(id);
+    if (!existing) return;
+    existing->tcp.MergeEarlierState(entry.tcp);
+    if (flows_.ReplaceEntry(*existing)) return;
+  }
 }
 
 void FlowImporter::ExpireImports(Time now) {
   std::erase_if(imports_, [&](const auto& entry) { return now >= entry.second.deadline; });
+  flows_.SetImporting(!imports_.empty());
 }
 
 }  // namespace shardnat::host

@@ -1,6 +1,7 @@
 #include "host/flow_scanner.h"
 
 #include <algorithm>
+#include <atomic>
 
 namespace shardnat::host {
 namespace {
@@ -74,13 +75,11 @@ void FlowScanner::SetTimeouts(AttachmentKey attachment, const tunnel::FlowTimeou
 }
 
 void FlowScanner::HandleAck(AttachmentKey attachment, const tunnel::CloseNotice& ack) {
-  const FlowIndex index = flows_.table().FindEntry(
+  const std::optional<FlowSnapshot> entry = flows_.FindEntry(
       {attachment, MakeTuple(ack.inside_port, {ack.remote_address, ack.remote_port}),
        static_cast<packet::Protocol>(ack.protocol)});
-  if (index == kNoFlow) return;
-  const FlowEntry& entry = flows_.table().GetEntry(index);
-  if (entry.notice_count != 0 && entry.number == ack.connection_number) {
-    flows_.EraseEntry(index);
+  if (entry && entry->notice_count != 0 && entry->number == ack.connection_number) {
+    flows_.EraseEntry(*entry);
   }
 }
 
@@ -88,35 +87,38 @@ Time FlowScanner::Poll(Time now) {
   if (now < next_step_time_) return next_step_time_;
   SuspendNoticesAfterAbsence(now);
   if (next_index_ == 1) is_full_pass_ = std::exchange(is_full_pass_due_, false);
-  FlowTable& table = flows_.table();
   const tunnel::CoarseTime tick = ToCoarseTime(now);
-  const FlowIndex last_index = std::min(table.header().used_count, next_index_ + kMaxSkippedCount);
+  const FlowIndex last_index = std::min(flows_.header().used_count, next_index_ + kMaxSkippedCount);
   for (uint32_t checked_count = 0;
        next_index_ <= last_index && checked_count < kMaxCheckedCount &&
        notice_count_ < kMaxNoticeCount && probed_entries_.size() < kMaxProbedCount;
        ++next_index_) {
-    if (!is_full_pass_ && table.GetCheckTime(next_index_) > tick) continue;
+    if (!is_full_pass_ && tunnel::LoadShared(flows_.GetCheckTime(next_index_)) > tick) continue;
     ++checked_count;
-    if (table.GetEntry(next_index_).IsFree()) continue;
-    if (const std::optional<Time> time = CheckEntry(now, next_index_)) {
-      table.GetCheckTime(next_index_) =
-          *time == kNever ? FlowTable::kCheckNever : ToCoarseTime(*time);
-    } else {
-      flows_.EraseEntry(next_index_);
-    }
+    ScanEntry(now, next_index_);
   }
   FlushNotices(now);
   FlushProbes(now);
-  if (next_index_ <= table.header().used_count) return next_step_time_ = now + kStepInterval;
+  if (next_index_ <= flows_.header().used_count) return next_step_time_ = now + kStepInterval;
   next_index_ = 1;
-  std::erase_if(flows_.attachments(), [&](const auto& entry) {
-    return entry.second.share.entry_count == 0 && !delegate_.HasAttachment(entry.first);
-  });
+  flows_.EraseUnusedAttachments([&](AttachmentKey key) { return delegate_.HasAttachment(key); });
   return next_step_time_ = now + kPassInterval;
 }
 
-std::optional<Time> FlowScanner::CheckEntry(Time now, FlowIndex index) {
-  const FlowEntry& entry = flows_.table().GetEntry(index);
+// A packet that changes the entry after the snapshot resets the check time, and makes each write
+// fail.
+void FlowScanner::ScanEntry(Time now, FlowIndex index) {
+  const std::atomic_ref check_time(flows_.GetCheckTime(index));
+  tunnel::CoarseTime marker = FlowCheckTimes::kNever;
+  check_time = marker;
+  FlowSnapshot entry = flows_.ReadEntry(index);
+  if (entry.IsFree()) return;
+  const std::optional<Time> time = CheckEntry(now, entry);
+  if (!time && flows_.EraseEntry(entry)) return;
+  if (time != kNever) check_time.compare_exchange_strong(marker, ToCoarseTime(time.value_or(now)));
+}
+
+std::optional<Time> FlowScanner::CheckEntry(Time now, FlowSnapshot& entry) {
   FlowStore::Attachment& attachment = flows_.GetAttachment(entry.id.attachment);
   if (!delegate_.HasAttachment(entry.id.attachment)) {
     attachment.release_time = std::min(attachment.release_time, now + kReleaseDelay);
@@ -135,7 +137,7 @@ std::optional<Time> FlowScanner::CheckEntry(Time now, FlowIndex index) {
   if (now >= expiry_time) return std::nullopt;
 
   const Time check_time = entry.id.IsTcp()
-                              ? std::min(expiry_time, CheckProbe(now, index, *attachment.timeouts))
+                              ? std::min(expiry_time, CheckProbe(now, entry, *attachment.timeouts))
                               : expiry_time;
   const FlowPhase phase = entry.GetPhase();
   const Duration timeout = GetNoticeTimeout(*attachment.timeouts, phase);
@@ -154,12 +156,11 @@ std::optional<Time> FlowScanner::CheckEntry(Time now, FlowIndex index) {
   }
   if (now < notice_time) return std::min(notice_time, check_time);
   const int doubling_count = std::min<int>(entry.notice_count, kMaxRetryDoublingCount);
-  QueueNotice(index);
+  if (!QueueNotice(entry)) return now;
   return now + kFirstRetryDelay * (1 << doubling_count);
 }
 
-Time FlowScanner::CheckProbe(Time now, FlowIndex index, const tunnel::FlowTimeouts& timeouts) {
-  FlowEntry entry = flows_.table().GetEntry(index);
+Time FlowScanner::CheckProbe(Time now, FlowSnapshot& entry, const tunnel::FlowTimeouts& timeouts) {
   SocketProbes& probes = entry.probes;
   const Duration delay = GetProbeDelay(timeouts);
   const Time packet_time = ToTime(entry.last_packet_time + 1);
@@ -181,7 +182,7 @@ Time FlowScanner::CheckProbe(Time now, FlowIndex index, const tunnel::FlowTimeou
     probes.last_time = ToCoarseTime(now);
     ++probes.count;
     entry.tcp.TrackVmProbe();
-    flows_.table().WriteEntry(index, entry);
+    if (!flows_.ReplaceEntry(entry)) return now;
     probed_entries_.push_back(entry);
   }
   return std::min(get_probe_time(), now + kRecheckFactor * delay);
@@ -197,20 +198,20 @@ Duration FlowScanner::GetProbeDelay(const tunnel::FlowTimeouts& timeouts) const 
   return std::min(GetClosedDelay(timeouts) / 4, kMaxProbeDelay);
 }
 
-void FlowScanner::QueueNotice(FlowIndex index) {
-  FlowEntry entry = flows_.table().GetEntry(index);
+bool FlowScanner::QueueNotice(FlowSnapshot& entry) {
   if (entry.notice_count < UINT8_MAX) ++entry.notice_count;
-  flows_.table().WriteEntry(index, entry);
+  if (!flows_.ReplaceEntry(entry)) return false;
   notices_[{GetVmId(entry.id.attachment), delegate_.SelectNoticeSlice(entry)}].push_back(
       MakeNotice(entry));
   ++notice_count_;
+  return true;
 }
 
-// Packets that waited for a stopped or paused agent are dropped, and may have shown that a flow is
-// alive. Their senders back off, so they repeat them within the length of that absence.
+// Packets that the data path has left to an absent agent are dropped, and may have shown that a
+// flow is alive. Their senders back off, so they repeat them within the length of that absence.
 void FlowScanner::SuspendNoticesAfterAbsence(Time now) {
   const tunnel::CoarseTime last_time =
-      std::exchange(flows_.table().header().last_scan_time, ToCoarseTime(now));
+      std::exchange(flows_.header().last_scan_time, ToCoarseTime(now));
   const Duration absence = now - ToTime(last_time);
   if (last_time != 0 && absence > max_packet_age_ && absence > 2 * kPassInterval) {
     // A short absence must not end the suspension that follows a long one.

@@ -45,14 +45,16 @@ class FlowScanner {
   Time Poll(Time now);
 
  private:
+  void ScanEntry(Time now, FlowIndex index);
   // Returns the time of the entry's next check, or nothing if it must be erased.
-  std::optional<Time> CheckEntry(Time now, FlowIndex index);
+  std::optional<Time> CheckEntry(Time now, FlowSnapshot& entry);
   // Queues the entry's probe if it is due. Returns the time of the next one.
-  Time CheckProbe(Time now, FlowIndex index, const tunnel::FlowTimeouts& timeouts);
+  Time CheckProbe(Time now, FlowSnapshot& entry, const tunnel::FlowTimeouts& timeouts);
   Duration GetClosedDelay(const tunnel::FlowTimeouts& timeouts) const;
   // The time from a flow's last packet to its first probe.
   Duration GetProbeDelay(const tunnel::FlowTimeouts& timeouts) const;
-  void QueueNotice(FlowIndex index);
+  // Returns false if a packet has changed the entry.
+  bool QueueNotice(FlowSnapshot& entry);
   void SuspendNoticesAfterAbsence(Time now);
   void FlushNotices(Time now);
   void FlushProbes(Time now);
@@ -65,7 +67,7 @@ class FlowScanner {
   FlowIndex next_index_ = 1;  // In the current pass.
   Time next_step_time_ = Time::min();
   bool is_full_pass_ = false;  // It ignores the entries' check times.
-  bool is_full_pass_due_ = false;
+  bool is_full_pass_due_ = true;
   Time absence_end_{};
   Duration absence_{};
   std::map<std::pair<VmId, SliceId>, std::vector<tunnel::CloseNotice>> notices_;  // Of one step.

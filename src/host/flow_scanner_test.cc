@@ -28,7 +28,7 @@ class FlowScannerTest : public testing::Test, FlowScanner::Delegate {
   FlowScannerTest() { StartAgent(); }
 
   void StartAgent() {
-    flows_.emplace(memory_, 1'000'000, 1);
+    flows_.emplace(tables_, 1'000'000, 1);
     scanner_.emplace(*flows_, outages_, kMaxPacketAge, static_cast<FlowScanner::Delegate&>(*this));
     scanner_->SetTimeouts(attachment_, kTimeouts);
   }
@@ -38,7 +38,7 @@ class FlowScannerTest : public testing::Test, FlowScanner::Delegate {
   tunnel::PacketMarks SendPacket(const FlowPacket& packet) {
     const PacketTime time{ToCoarseTime(now_),
                           tunnel::ToConnectionCounter(now_.time_since_epoch().count())};
-    return flows_->TrackOutbound(packet, time, [](bool) { return true; }).marks;
+    return flows_->TrackOutbound(packet, time).marks;
   }
   tunnel::PacketMarks SendSyn() {
     return SendPacket({MakeId(Protocol::kTcp, 443), {99, 100, 0, 0, tcp::kSyn}});
@@ -48,7 +48,7 @@ class FlowScannerTest : public testing::Test, FlowScanner::Delegate {
   }
   FlowAction SendSegment(const TcpSegment& segment) {
     const FlowPacket packet{MakeId(Protocol::kTcp, 443), segment};
-    return flows_->TrackOutbound(packet, {ToCoarseTime(now_)}, [](bool) { return true; }).action;
+    return flows_->TrackOutbound(packet, {ToCoarseTime(now_)}).action;
   }
   void OpenAndHalfCloseConnection() {
     OpenConnection();
@@ -85,12 +85,12 @@ class FlowScannerTest : public testing::Test, FlowScanner::Delegate {
     EXPECT_EQ(notices.size(), 1);
     return notices.empty() ? CloseNotice() : notices.front();
   }
-  uint32_t GetEntryCount() const { return flows_->table().header().entry_count; }
+  uint32_t GetEntryCount() const { return flows_->header().entry_count; }
 
   Time now_{1000s};
   AttachmentKey attachment_ = MakeAttachmentKey(VmId{1}, 7);
   uint16_t inside_port_ = 1;
-  const FlowMemory memory_ = AllocateFlowMemory();
+  HostTables tables_;
   OutageHistory outages_;
   std::optional<FlowStore> flows_;
   std::optional<FlowScanner> scanner_;
@@ -109,8 +109,7 @@ class FlowScannerTest : public testing::Test, FlowScanner::Delegate {
     const std::optional<TcpSegment>& answer = is_for_vm ? vm_answer_ : remote_answer_;
     if (!answer) return;
     const FlowVerdict verdict =
-        is_for_vm ? flows_->TrackOutbound({entry.id, *answer}, {ToCoarseTime(now_)},
-                                          [](bool) { return true; })
+        is_for_vm ? flows_->TrackOutbound({entry.id, *answer}, {ToCoarseTime(now_)})
                   : flows_->TrackInbound(now_, {entry.id, *answer});
     EXPECT_EQ(verdict.action, FlowAction::kConsumeProbeAnswer);
   }

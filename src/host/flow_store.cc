@@ -1,59 +1,87 @@
 #include "host/flow_store.h"
 
-#include <bit>
-
-#include "base/check.h"
-
 namespace shardnat::host {
 
-FlowStore::FlowStore(FlowMemory memory, uint32_t max_entry_count_per_vm, uint64_t hash_seed)
-    : memory_(std::move(memory)),
-      max_entry_count_per_vm_(max_entry_count_per_vm),
-      table_(memory_.GetTable()) {
-  SHARDNAT_CHECK(std::has_single_bit(table_.capacity()) &&
-                 table_.capacity() >= FlowBlock::kEntryCount);
-  table_.header().hash_seed = hash_seed;
-  table_.Rebuild([&](const FlowEntry& entry) {
-    ++GetAttachment(entry.id.attachment).share.entry_count;
-    return true;
-  });
-}
-
-FlowVerdict FlowStore::TrackOutbound(const FlowPacket& packet, PacketTime time,
-                                     absl::FunctionRef<bool(bool)> admit) {
-  GrowIfFull();
-  return DecideOutbound(table_, GetAttachment(packet.id.attachment).share, packet, time, admit);
-}
-
-const FlowEntry* FlowStore::FindEntry(const FlowId& id) const {
-  const FlowIndex index = table_.FindEntry(id);
-  return index == kNoFlow ? nullptr : &table_.GetEntry(index);
-}
-
-void FlowStore::StoreEntry(const FlowEntry& entry) {
-  if (const FlowIndex index = table_.FindEntry(entry.id); index != kNoFlow) {
-    return UpdateEntry(table_, index, entry);
+FlowStore::FlowStore(HostTables& tables, uint32_t max_entry_count_per_vm, uint64_t random_hash_seed)
+    : tables_(tables), table_(tables, tables.host()) {
+  HostSettings& settings = tables.host().settings;
+  settings.max_flow_count_per_vm = max_entry_count_per_vm;
+  if (settings.flow_hash_seed == 0) settings.flow_hash_seed = random_hash_seed | 1;
+  SetImporting(false);
+  for (uint32_t index = 1; index <= header().highest_share_index; ++index) {
+    if (GetShare(index).is_used) attachments_[GetShare(index).attachment].share_index = index;
   }
-  GrowIfFull();
-  table_.InsertEntry(GetAttachment(entry.id.attachment).share, entry);
 }
 
-void FlowStore::EraseEntry(FlowIndex index) {
-  FlowShare& share = GetAttachment(table_.GetEntry(index).id.attachment).share;
-  SHARDNAT_CHECK(!table_.GetEntry(index).IsFree() && share.entry_count > 0);
-  table_.EraseEntry(share, index);
+FlowVerdict FlowStore::TrackOutbound(const FlowPacket& packet, PacketTime time) {
+  return RunCommand({.packet = packet,
+                     .now_ns = uint64_t{time.now} << tunnel::kCoarseTimeShift,
+                     .connection_counter = time.connection_counter,
+                     .share_index = GetAttachment(packet.id.attachment).share_index,
+                     .kind = FlowCommand::Kind::kTrackOutbound});
+}
+
+FlowVerdict FlowStore::TrackInbound(Time now, const FlowPacket& packet) {
+  return RunCommand(
+      {.packet = packet, .now_ns = ToNanoseconds(now), .kind = FlowCommand::Kind::kTrackInbound});
+}
+
+std::optional<FlowSnapshot> FlowStore::FindEntry(const FlowId& id) const {
+  FlowCursor cursor{.first_index =
+                        tunnel::LoadShared(*table_.GetBucket(id)) & ~FlowBuckets::kLockFlag};
+  table_.FindEntry(id, cursor);
+  return cursor.index == kNoFlow ? std::nullopt : std::optional(ReadEntry(cursor.index));
+}
+
+FlowSnapshot FlowStore::ReadEntry(FlowIndex index) const {
+  const FlowSlot& slot = *table_.GetSlot(index);
+  while (true) {  // Nothing interrupts a writer.
+    const uint32_t revision = tunnel::LoadShared(slot.revision) & ~1U;
+    const FlowSnapshot snapshot{slot.entry, revision};
+    tunnel::PreventReordering();
+    if (tunnel::LoadShared(slot.revision) == revision) return snapshot;
+  }
+}
+
+void FlowStore::VisitEntries(absl::FunctionRef<void(const FlowSnapshot&)> visit) const {
+  for (FlowIndex index = 1; index <= header().used_count; ++index) {
+    if (const FlowSnapshot entry = ReadEntry(index); !entry.IsFree()) visit(entry);
+  }
+}
+
+bool FlowStore::InsertEntry(const FlowEntry& entry) {
+  return RunCommand({.packet = {entry.id},
+                     .entry = entry,
+                     .share_index = GetAttachment(entry.id.attachment).share_index,
+                     .kind = FlowCommand::Kind::kInsert})
+             .action != FlowAction::kFailed;
+}
+
+bool FlowStore::ReplaceEntry(FlowSnapshot& changed_snapshot) {
+  const FlowEntry& entry = changed_snapshot;
+  const FlowVerdict verdict = RunCommand({.packet = {entry.id},
+                                          .entry = entry,
+                                          .revision = changed_snapshot.revision,
+                                          .kind = FlowCommand::Kind::kReplace});
+  if (verdict.action == FlowAction::kFailed) return false;
+  changed_snapshot.revision += 2;
+  return true;
+}
+
+bool FlowStore::EraseEntry(const FlowSnapshot& snapshot) {
+  return RunCommand({.packet = {snapshot.id},
+                     .revision = snapshot.revision,
+                     .kind = FlowCommand::Kind::kErase})
+             .action != FlowAction::kFailed;
 }
 
 void FlowStore::SetRedirect(const FlowId& id, SliceId slice) {
-  const FlowEntry* stored = FindEntry(id);
-  if (stored == nullptr) return;
-  FlowEntry entry = *stored;
-  entry.redirect = slice;
-  StoreEntry(entry);
+  RunCommand(
+      {.packet = {id}, .entry = {.redirect = slice}, .kind = FlowCommand::Kind::kSetRedirect});
 }
 
 void FlowStore::EraseRedirects(absl::FunctionRef<bool(SliceId)> should_erase) {
-  if (table_.header().redirect_count == 0) return;
+  if (header().redirect_count == 0) return;
   VisitEntries([&](const FlowEntry& entry) {
     if (entry.HasRedirect() && should_erase(entry.redirect)) {
       SetRedirect(entry.id, tunnel::kAnySlice);
@@ -61,25 +89,31 @@ void FlowStore::EraseRedirects(absl::FunctionRef<bool(SliceId)> should_erase) {
   });
 }
 
-void FlowStore::VisitEntries(absl::FunctionRef<void(const FlowEntry&)> visit) const {
-  for (FlowIndex index = 1; index <= table_.header().used_count; ++index) {
-    if (!table_.GetEntry(index).IsFree()) visit(table_.GetEntry(index));
-  }
-}
-
 FlowStore::Attachment& FlowStore::GetAttachment(AttachmentKey key) {
-  return attachments_
-      .try_emplace(key, Attachment{.share = {.max_entry_count = max_entry_count_per_vm_}})
-      .first->second;
+  const auto [entry, is_new] = attachments_.try_emplace(key);
+  if (!is_new) return entry->second;
+  uint32_t index = 1;
+  while (index < FlowShare::kCount && GetShare(index).is_used) ++index;
+  if (index == FlowShare::kCount) return entry->second;
+  header().highest_share_index = std::max(header().highest_share_index, index);
+  GetShare(index).attachment = key;
+  tunnel::StoreShared(GetShare(index).is_used, true);
+  entry->second.share_index = index;
+  return entry->second;
 }
 
-void FlowStore::GrowIfFull() {
-  FlowTableHeader& header = table_.header();
-  if (header.entry_count < header.usable_count || header.usable_count == table_.capacity()) return;
-  const uint32_t count = header.usable_count + FlowBlock::kEntryCount;
-  if (memory_.reserve(FlowTable::GetByteCount(table_.capacity(), count))) {
-    header.usable_count = count;
-  }
+void FlowStore::EraseUnusedAttachments(absl::FunctionRef<bool(AttachmentKey)> is_current) {
+  std::erase_if(attachments_, [&](const auto& entry) {
+    FlowShare& share = GetShare(entry.second.share_index);
+    if (share.entry_count != 0 || is_current(entry.first)) return false;
+    share.is_used = false;
+    return true;
+  });
+}
+
+FlowVerdict FlowStore::RunCommand(FlowCommand command) {
+  tables_.RunFlowCommand(command);
+  return command.verdict;
 }
 
 }  // namespace shardnat::host

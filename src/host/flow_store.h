@@ -5,58 +5,72 @@
 
 #include "absl/functional/function_ref.h"
 #include "base/time.h"
-#include "host/datapath/flow_path.h"
-#include "host/flow_memory.h"
+#include "host/host_tables.h"
 #include "tunnel/close_notice.h"
 
 namespace shardnat::host {
 
 inline tunnel::CoarseTime ToCoarseTime(Time time) {
-  return tunnel::ToCoarseTime(time.time_since_epoch().count());
+  return tunnel::ToCoarseTime(ToNanoseconds(time));
 }
 
-// The agent's FlowTable with its memory, and the share of each attachment that has entries.
+// A copy of an entry, which packets may have changed since.
+struct FlowSnapshot : FlowEntry {
+  uint32_t revision = 0;
+};
+
+// The agent's access to the flow table, and the share of each attachment that has entries.
 class FlowStore {
  public:
   struct Attachment {
-    FlowShare share;
+    uint32_t share_index = 0;
     std::optional<tunnel::FlowTimeouts> timeouts;
     Time release_time = kNever;  // Of its entries, unless it is a VM's attachment by then.
   };
 
-  // Keeps the entries of an earlier agent. `hash_seed` is random.
-  FlowStore(FlowMemory memory, uint32_t max_entry_count_per_vm, uint64_t hash_seed);
+  // Keeps the entries of an earlier agent, and then its seed. `tables` must outlive the store.
+  FlowStore(HostTables& tables, uint32_t max_entry_count_per_vm, uint64_t random_hash_seed);
 
-  // See DecideOutbound().
-  FlowVerdict TrackOutbound(const FlowPacket& packet, PacketTime time,
-                            absl::FunctionRef<bool(bool is_first_packet)> admit);
-  FlowVerdict TrackInbound(Time now, const FlowPacket& packet) {
-    return DecideInbound(table_, packet, ToCoarseTime(now));
-  }
+  // These two do what the data path does, without rate limits.
+  FlowVerdict TrackOutbound(const FlowPacket& packet, PacketTime time);
+  FlowVerdict TrackInbound(Time now, const FlowPacket& packet);
 
-  // Returns null if there is none.
-  const FlowEntry* FindEntry(const FlowId& id) const;
-  // Replaces the entry with the same id, or adds it if its share has room.
-  void StoreEntry(const FlowEntry& entry);
-  void EraseEntry(FlowIndex index);
+  std::optional<FlowSnapshot> FindEntry(const FlowId& id) const;
+  // `index` is from 1 to `header().used_count`. The entry may be free.
+  FlowSnapshot ReadEntry(FlowIndex index) const;
+  void VisitEntries(absl::FunctionRef<void(const FlowSnapshot&)> visit) const;
+
+  // Returns false if the flow has an entry. Without room in its share, it adds none.
+  bool InsertEntry(const FlowEntry& entry);
+  // These two return false, and change nothing, if the entry has changed since the snapshot.
+  // ReplaceEntry() updates its revision.
+  bool ReplaceEntry(FlowSnapshot& changed_snapshot);
+  bool EraseEntry(const FlowSnapshot& snapshot);
   // Does nothing for a flow without an entry. tunnel::kAnySlice removes the redirect.
   void SetRedirect(const FlowId& id, SliceId slice);
   void EraseRedirects(absl::FunctionRef<bool(SliceId)> should_erase);
-  void VisitEntries(absl::FunctionRef<void(const FlowEntry&)> visit) const;
+
+  // A packet sets it to FlowCheckTimes::kAtOnce if it may have advanced the entry's deadline.
+  tunnel::CoarseTime& GetCheckTime(FlowIndex index) { return *table_.GetCheckTime(index); }
 
   // Adds it if necessary.
   Attachment& GetAttachment(AttachmentKey key);
-  std::map<AttachmentKey, Attachment>& attachments() { return attachments_; }
-  FlowTable& table() { return table_; }
-  const FlowTable& table() const { return table_; }
+  // Erases each attachment that has no entry, and for which `is_current` returns false.
+  void EraseUnusedAttachments(absl::FunctionRef<bool(AttachmentKey)> is_current);
+  // See HostSettings.
+  void SetImporting(bool is_importing) {
+    // Every CPU reads that cache line.
+    bool& stored = tables_.host().settings.is_importing;
+    if (stored != is_importing) stored = is_importing;
+  }
+  FlowTableHeader& header() const { return tables_.host().flows; }
 
  private:
-  // Makes another entry usable if all are in use.
-  void GrowIfFull();
+  FlowVerdict RunCommand(FlowCommand command);
+  FlowShare& GetShare(uint32_t index) const { return *tables_.GetEntry<FlowShare>(index); }
 
-  const FlowMemory memory_;
-  const uint32_t max_entry_count_per_vm_;
-  FlowTable table_;
+  HostTables& tables_;
+  const FlowTable<HostTables> table_;
   std::map<AttachmentKey, Attachment> attachments_;
 };
 

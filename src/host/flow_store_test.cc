@@ -16,8 +16,7 @@ FlowId MakeId(uint32_t vm, uint64_t tuple, packet::Protocol protocol = packet::P
 }
 
 FlowVerdict SendPacket(FlowStore& flows, const FlowId& id, uint8_t flags = tcp::kSyn) {
-  return flows.TrackOutbound({.id = id, .segment = {.sequence_end = 1, .flags = flags}}, {1, 1},
-                             [](bool) { return true; });
+  return flows.TrackOutbound({.id = id, .segment = {.sequence_end = 1, .flags = flags}}, {1, 1});
 }
 
 // Returns how many of `count` connections the table has taken.
@@ -37,10 +36,11 @@ TEST(AttachmentKeyTest, KeepsAll64BitsOfAVmId) {
 
 TEST(FlowStoreTest, FullShareRefusesOnlyItsOwnSynsAndEvictsNothing) {
   constexpr uint32_t kShare = 300'000;
-  FlowStore flows(AllocateFlowMemory(), kShare, 1);
+  HostTables tables;
+  FlowStore flows(tables, kShare, 1);
   EXPECT_EQ(OpenConnections(flows, 1, kShare + 1000), kShare);
   for (uint32_t tuple = 0; tuple < kShare; ++tuple) {
-    ASSERT_NE(flows.FindEntry(MakeId(1, tuple)), nullptr);
+    ASSERT_TRUE(flows.FindEntry(MakeId(1, tuple)));
   }
   EXPECT_EQ(SendPacket(flows, MakeId(1, kShare)).action, FlowAction::kDropForFullShare);
   EXPECT_EQ(SendPacket(flows, MakeId(1, 0)).action, FlowAction::kForward);
@@ -53,36 +53,50 @@ TEST(FlowStoreTest, FullShareRefusesOnlyItsOwnSynsAndEvictsNothing) {
 }
 
 TEST(FlowStoreTest, BusyVmsLeaveRoomForAnother) {
-  FlowStore flows(AllocateFlowMemory(4096), 4096, 1);
+  HostTables tables(4096);
+  FlowStore flows(tables, 4096, 1);
   for (uint32_t vm = 1; vm <= 5; ++vm) EXPECT_EQ(OpenConnections(flows, vm, 4096), 4096 >> vm);
 }
 
-TEST(FlowStoreTest, UsesOnlyReservedMemoryAndReusesErasedEntries) {
-  FlowMemory memory = AllocateFlowMemory(1 << 14);
-  size_t max_byte_count = FlowTable::GetByteCount(memory.capacity, 2048);
-  memory.reserve = [&](size_t byte_count) { return byte_count <= max_byte_count; };
-  FlowStore flows(memory, 5000, 1);
-  EXPECT_EQ(OpenConnections(flows, 1, 3000), 2048);
-  for (FlowIndex index = 1; index <= 100; ++index) flows.EraseEntry(index);
-  EXPECT_EQ(OpenConnections(flows, 2, 3000), 100);
-  max_byte_count = SIZE_MAX;
-  EXPECT_EQ(OpenConnections(flows, 2, 3000), 3000);
+TEST(FlowStoreTest, ReusesErasedEntries) {
+  HostTables tables(1024);
+  FlowStore flows(tables, 500, 1);
+  for (uint32_t vm = 1; vm <= 10; ++vm) {
+    EXPECT_EQ(OpenConnections(flows, vm, 500), 500);
+    flows.VisitEntries([&](const FlowSnapshot& entry) { EXPECT_TRUE(flows.EraseEntry(entry)); });
+  }
+  EXPECT_EQ(flows.header().used_count, 500);
+}
+
+TEST(FlowStoreTest, PacketAfterASnapshotMakesItsWritesFail) {
+  HostTables tables(1024);
+  FlowStore flows(tables, 500, 1);
+  SendPacket(flows, MakeId(1, 1));
+  FlowSnapshot entry = flows.FindEntry(MakeId(1, 1)).value();
+  ++entry.notice_count;
+  SendPacket(flows, MakeId(1, 1));
+  EXPECT_FALSE(flows.ReplaceEntry(entry));
+  EXPECT_FALSE(flows.EraseEntry(entry));
+  entry = flows.FindEntry(MakeId(1, 1)).value();
+  EXPECT_EQ(entry.notice_count, 0);
+  EXPECT_TRUE(flows.ReplaceEntry(entry));
+  EXPECT_TRUE(flows.EraseEntry(entry));
 }
 
 TEST(FlowStoreTest, AgreesWithAMapThroughRandomChangesAndRestarts) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     constexpr uint32_t kShare = 200;
     Random random(seed);
-    const FlowMemory memory = AllocateFlowMemory(1024);
-    std::optional<FlowStore> flows(std::in_place, memory, kShare, random());
+    HostTables tables(1024);
+    std::optional<FlowStore> flows(std::in_place, tables, kShare, random());
     std::map<std::pair<uint32_t, uint64_t>, SliceId> expected;
     std::array<uint32_t, 3> counts{};
     for (int step = 0; step < 20'000; ++step) {
       const std::pair<uint32_t, uint64_t> key(random.DrawBelow(3), random.DrawBelow(400));
       const FlowId id = MakeId(key.first, key.second);
-      const FlowEntry* entry = flows->FindEntry(id);
-      ASSERT_EQ(entry != nullptr, expected.contains(key)) << seed;
-      if (entry == nullptr) {
+      const std::optional<FlowSnapshot> entry = flows->FindEntry(id);
+      ASSERT_EQ(entry.has_value(), expected.contains(key)) << seed;
+      if (!entry) {
         const bool has_room = counts.at(key.first) < kShare;
         ASSERT_EQ(SendPacket(*flows, id).has_entry, has_room) << seed;
         if (has_room) expected[key] = tunnel::kAnySlice;
@@ -91,14 +105,14 @@ TEST(FlowStoreTest, AgreesWithAMapThroughRandomChangesAndRestarts) {
         ASSERT_EQ(entry->redirect, expected[key]) << seed;
         flows->SetRedirect(id, expected[key] = static_cast<SliceId>(step));
       } else {
-        flows->EraseEntry(flows->table().FindEntry(id));
+        ASSERT_TRUE(flows->EraseEntry(*entry)) << seed;
         expected.erase(key);
         --counts.at(key.first);
       }
-      if (random.DrawBelow(1000) == 0) flows.emplace(memory, kShare, random());
+      if (random.DrawBelow(1000) == 0) flows.emplace(tables, kShare, random());
     }
-    EXPECT_EQ(flows->table().header().entry_count, expected.size());
-    EXPECT_EQ(flows->table().header().redirect_count,
+    EXPECT_EQ(flows->header().entry_count, expected.size());
+    EXPECT_EQ(flows->header().redirect_count,
               std::ranges::count_if(
                   expected, [](const auto& entry) { return entry.second != tunnel::kAnySlice; }));
   }

@@ -58,8 +58,17 @@ class HostAgentTest : public testing::Test, DatagramSender, EventSink, VmPacketS
   }
 
   void CreateAgent() {
-    agent_.emplace(config_, environment_, Random(1), static_cast<DatagramSender&>(*this),
-                   static_cast<EventSink&>(*this), static_cast<VmPacketSink&>(*this));
+    auto& sender = static_cast<DatagramSender&>(*this);
+    auto& vm_sink = static_cast<VmPacketSink&>(*this);
+    agent_.reset();
+    if (!keeps_tables_) {
+      data_path_.emplace(host_tables_.emplace(), config_.link.replay_ring_bytes, sender, vm_sink,
+                         [this](const AgentEvent& event, Bytes packet) {
+                           events_.emplace_back(event, Buffer(packet.begin(), packet.end()));
+                         });
+    }
+    agent_.emplace(config_, environment_, Random(1), *host_tables_, *data_path_, sender,
+                   static_cast<EventSink&>(*this), vm_sink);
   }
   void StartAgent() {
     CreateAgent();
@@ -84,13 +93,26 @@ class HostAgentTest : public testing::Test, DatagramSender, EventSink, VmPacketS
   void RunFor(Duration duration) {
     for (const Time end = now_ + duration; now_ < end; now_ += 1ms) {
       for (Buffer& datagram : std::exchange(replies_, {})) Deliver(std::move(datagram));
-      agent_->Poll(now_, InputState::kDrained);
+      Poll();
     }
   }
-  void Deliver(Buffer datagram) { agent_->Receive(now_, {{Datagram{.bytes = datagram}}}); }
-  void SendFromVm(const PacketBuffer& packet, int count = 1) {
-    agent_->ReceiveFromVm(now_, flow_.attachment.vm, std::vector<Bytes>(count, packet));
+  void Poll() {
+    data_path_->Flush();
+    if (!agent_) return;
+    for (const auto& [event, packet] : std::exchange(events_, {})) {
+      agent_->HandleEvent(now_, event, packet);
+    }
     agent_->Poll(now_, InputState::kDrained);
+  }
+  void Deliver(Buffer datagram) {
+    if (data_path_->ForwardDatagram(now_, {}, datagram) || !agent_) return;
+    agent_->Receive(now_, {{Datagram{.bytes = datagram}}});
+  }
+  void SendFromVm(const PacketBuffer& packet, int count = 1, uint16_t segment_size = 0) {
+    for (int index = 0; index < count; ++index) {
+      data_path_->ForwardVmPacket(now_, flow_.attachment.vm, packet, segment_size);
+    }
+    Poll();
   }
   PacketBuffer BuildPacketFromPort(uint16_t port, Protocol protocol = Protocol::kUdp,
                                    uint8_t tcp_flags = packet::tcp::kSyn) const {
@@ -224,13 +246,21 @@ class HostAgentTest : public testing::Test, DatagramSender, EventSink, VmPacketS
                      .host_keys = wire::DeriveNodeKeys({kClusterKey, kNewClusterKey},
                                                        wire::PeerKind::kHost, ToNumber(kHost))};
   HostEnvironment environment_{flow_.attachment.GetHostEndpoint()};
+  bool keeps_tables_ = false;  // For the next agent. Otherwise it starts as after a reboot.
+  std::optional<HostTables> host_tables_;
+  std::optional<PacketForwarder> data_path_;
+  std::vector<std::pair<AgentEvent, Buffer>> events_;
   std::optional<HostAgent> agent_;
+  std::vector<Buffer> direct_answers_;  // One for each train.
   bool expects_direct_answers_ = false;
 
  private:
   void Send(std::span<const DatagramTrain> trains) override {
     for (const DatagramTrain& train : trains) {
-      if (train.destination == Endpoint() && expects_direct_answers_) continue;
+      if (train.destination == Endpoint() && expects_direct_answers_) {
+        direct_answers_.emplace_back(train.bytes.begin(), train.bytes.end());
+        continue;
+      }
       ++train_count_;
       if (train.flow_port_index) last_flow_port_index_ = *train.flow_port_index;
       EXPECT_EQ(train.destination.port, 7001);
@@ -327,11 +357,11 @@ TEST_F(HostAgentTest, SendClockThatWasSetBackAdoptsAShardsReading) {
 TEST_F(HostAgentTest, LargePacketLeavesAsOneTrainOfAuthenticSegments) {
   const PacketBuffer large = flow_.BuildOutboundPacket({.payload = std::string(13'000, 'x')});
   train_count_ = 0;
-  EXPECT_FALSE(
-      agent_->TryReceiveLargeFromVm(now_, flow_.attachment.vm, {packet::ParsePacket(large), 1361}));
-  EXPECT_TRUE(
-      agent_->TryReceiveLargeFromVm(now_, flow_.attachment.vm, {packet::ParsePacket(large), 1360}));
-  agent_->Poll(now_, InputState::kDrained);
+  SendFromVm(large, 1, /*segment_size=*/1361);
+  EXPECT_EQ(GetDropCount("packet_too_big"), 9);
+  TakePackets();
+  train_count_ = 0;
+  SendFromVm(large, 1, /*segment_size=*/1360);
   EXPECT_EQ(train_count_, 1);
   EXPECT_EQ(TranslatePackets(), std::vector(10, Counter::kOutboundTranslated));
 }
@@ -339,9 +369,7 @@ TEST_F(HostAgentTest, LargePacketLeavesAsOneTrainOfAuthenticSegments) {
 TEST_F(HostAgentTest, SegmentsOfALargePacketHaveOneHeader) {
   const PacketBuffer large =
       flow_.BuildOutboundPacket({.sequence = 1'000'000, .payload = std::string(13'000, 'x')});
-  ASSERT_TRUE(
-      agent_->TryReceiveLargeFromVm(now_, flow_.attachment.vm, {packet::ParsePacket(large), 1360}));
-  agent_->Poll(now_, InputState::kDrained);
+  SendFromVm(large, 1, /*segment_size=*/1360);
   std::set<tunnel::Mac> macs;
   for (const Buffer& datagram : TakePackets()) {
     const auto header = LoadUnaligned<AttachedHeader>(datagram.data());
@@ -352,9 +380,7 @@ TEST_F(HostAgentTest, SegmentsOfALargePacketHaveOneHeader) {
 
 TEST_F(HostAgentTest, DropsSpoofedSourceOfALargePacket) {
   const PacketBuffer large = flow_.BuildInboundPacket({.payload = std::string(13'000, 'x')});
-  EXPECT_TRUE(
-      agent_->TryReceiveLargeFromVm(now_, flow_.attachment.vm, {packet::ParsePacket(large), 1300}));
-  RunFor(1ms);
+  SendFromVm(large, 1, /*segment_size=*/1300);
   EXPECT_EQ(GetDropCount("spoofed_source"), 10);
   EXPECT_TRUE(TakePackets().empty());
 }
@@ -438,14 +464,87 @@ TEST_F(HostAgentTest, CapturedDeliveryExpiresWhetherTheShardSendsIdlesOrReboots)
 }
 
 TEST_F(HostAgentTest, InputThatWaitedThroughALongStallIsDropped) {
-  const Buffer delivery = MakeDelivery();
+  Buffer delivery = MakeDelivery();
+  const PacketBuffer oversize_packet =
+      flow_.BuildOutboundPacket({.payload = std::string(1400, 'x'), .dont_fragment = false});
+  data_path_->ForwardVmPacket(now_, flow_.attachment.vm, oversize_packet);
   now_ += 2s;
-  EXPECT_FALSE(IsDelivered(delivery));
-  SendFromVm(flow_.BuildOutboundPacket());
+  agent_->Receive(now_, {{Datagram{.bytes = delivery, .wait_time = 2s}}});
+  Poll();
+  EXPECT_TRUE(vm_packets_.empty());
+  EXPECT_TRUE(TakePackets().empty());
+  EXPECT_EQ(GetDropCount("stale_packet"), 1);
   EXPECT_EQ(GetDropCount("stale_device_packet"), 1);
-  RunFor(1ms);
+  SendFromVm(oversize_packet);
+  EXPECT_EQ(TakePackets().size(), 2);
+}
+
+TEST_F(HostAgentTest, DataPathForwardsAndAnswersWithoutAnAgent) {
+  agent_.reset();
+  RunFor(60s);
   SendFromVm(flow_.BuildOutboundPacket());
   EXPECT_THAT(TranslatePackets(), ElementsAre(Counter::kOutboundTranslated));
+  EXPECT_TRUE(IsDelivered(MakeDelivery()));
+  for (const Protocol protocol : {Protocol::kTcp, Protocol::kUdp, Protocol::kIcmp}) {
+    const PacketBuffer outbound = BuildPacketFromPort(5000, protocol);
+    SendReachabilityQuery(outbound, 0s);
+    RunFor(1ms);
+    packet::ResponseBuffer buffer;
+    const Bytes expected = packet::BuildReachabilityMessage(
+        packet::IcmpError::kReachabilityAnswer, packet::ParsePacket(outbound).GetOutboundFlow({}),
+        {}, buffer);
+    const Buffer answer = TakePackets().at(0);
+    EXPECT_THAT(Bytes(answer).subspan(sizeof(AttachedHeader)), testing::ElementsAreArray(expected));
+  }
+}
+
+TEST_F(HostAgentTest, DataPathEchoesOnlyAuthenticProbesOfAnySize) {
+  agent_.reset();
+  expects_direct_answers_ = true;
+  for (const size_t size : {0, 1, 7, 8, 16, 1395, 1396}) {
+    Buffer body(size);
+    for (uint8_t& byte : body) byte = random_();
+    SendShardMessage(flow_.attachment, MessageType::kPathProbe, body);
+    replies_.emplace_back(Buffer(replies_.back())).back() ^= 1;
+    direct_answers_.clear();
+    RunFor(1ms);
+    ASSERT_EQ(direct_answers_.size(), 1) << size;
+    const auto header = LoadUnaligned<AttachedHeader>(direct_answers_[0].data());
+    const Bytes echo = Bytes(direct_answers_[0]).subspan(sizeof(header));
+    EXPECT_EQ(header.stamp.message_type, MessageType::kPathEcho);
+    EXPECT_TRUE(tunnel::IsAuthentic(header, flow_.GetLocation().key, echo));
+    EXPECT_EQ(Load32(echo.data()), flow_.binding.inside_address.value);
+    EXPECT_THAT(echo.subspan(sizeof(Ipv4Address)), testing::ElementsAreArray(body));
+  }
+}
+
+TEST_F(HostAgentTest, DataPathSelectsTheHomeOfThePlacementMap) {
+  SetMap(*placement::CreateNextMap(*map_, placement::MakeSlices(50)));
+  RunFor(1100ms);
+  for (int index = 0; index < 200; ++index) {
+    const Ipv4Address remote{static_cast<uint32_t>(random_())};
+    const Ipv4Address inside = flow_.binding.inside_address;
+    SendFromVm(packet::BuildPacket({.source = {inside, 1}, .destination = {remote, 1}}));
+    EXPECT_EQ(LoadUnaligned<AttachedHeader>(TakePackets().at(0).data()).hop.slice,
+              map_->GetHome(map_->GetBucket(flow_.attachment.tenant, inside, remote)));
+  }
+}
+
+TEST_F(HostAgentTest, NextAgentKeepsTheRouterAndTheSendClockAndOnlyItsOwnVms) {
+  routers_[kFirstChoice].is_alive = false;
+  SendFromVm(flow_.BuildOutboundPacket());
+  RunFor(100ms);
+  TakePackets();
+  keeps_tables_ = true;
+  environment_.send_clock_offset = 10min;
+  CreateAgent();
+  data_path_->ForwardVmPacket(now_, flow_.attachment.vm, flow_.BuildOutboundPacket());
+  data_path_->Flush();
+  EXPECT_EQ(LoadUnaligned<AttachedHeader>(TakePackets().at(0).data()).stamp.send_time,
+            ToCoarseTime(now_));
+  Poll();
+  SendFromVm(flow_.BuildOutboundPacket());
+  EXPECT_EQ(GetDropCount("not_attached"), 1);
 }
 
 TEST_F(HostAgentTest, SendClockContinuesAfterAReboot) {
@@ -591,10 +690,11 @@ TEST_F(HostAgentTest, IdleFlowIsNewOnlyAfterItsSessionHasExpired) {
 
 TEST_F(HostAgentTest, NextAgentKnowsOnlyTheFlowsOfTheSameAttachment) {
   config_.vm_limits = {.first_packet_rate = 100};
-  environment_.flow_memory = AllocateFlowMemory();
   for (const int expected_count : {100, 200}) {
     StartAgent();
+    keeps_tables_ = true;
     EXPECT_EQ(SendOnFlows(300, {.protocol = Protocol::kUdp}), expected_count);
+    RunFor(1s);
   }
   TestFlow moved_flow = flow_;
   ++moved_flow.attachment.move_counter;
@@ -850,18 +950,19 @@ TEST(CopyStoreTest, KeepsTheNewestCopiesWithinItsBound) {
   CopyStore store;
   size_t discarded_count = 0;
   for (uint32_t index = 0; index < 3000; ++index) {
-    discarded_count += store.AddCopy({Time(index * 1ms), index}, Buffer(1000), kMaxByteCount);
+    discarded_count += store.AddCopy(Time(index * 1ms), Buffer(1000), kMaxByteCount);
   }
-  const auto list_hashes = [&] {
-    std::vector<uint64_t> hashes;
-    store.VisitRound(0, [&](const auto& header, Bytes) { hashes.push_back(header.flow_hash); });
-    return hashes;
+  const auto list_indexes = [&] {
+    std::vector<uint64_t> indexes;
+    store.VisitCopies(
+        [&](Time send_time, Bytes) { indexes.push_back((send_time - Time()) / 1ms); });
+    return indexes;
   };
-  EXPECT_EQ(list_hashes().front(), discarded_count);
-  EXPECT_EQ(list_hashes().size(), 3000 - discarded_count);
-  EXPECT_THAT(list_hashes().size(), testing::AllOf(testing::Gt(900), testing::Lt(1049)));
+  EXPECT_EQ(list_indexes().front(), discarded_count);
+  EXPECT_EQ(list_indexes().size(), 3000 - discarded_count);
+  EXPECT_THAT(list_indexes().size(), testing::AllOf(testing::Gt(900), testing::Lt(1049)));
   store.DiscardCopiesBefore(Time(2500ms));
-  EXPECT_THAT(list_hashes().front(), testing::AllOf(testing::Gt(2300), testing::Le(2500)));
+  EXPECT_THAT(list_indexes().front(), testing::AllOf(testing::Gt(2300), testing::Le(2500)));
 }
 
 }  // namespace

@@ -4,38 +4,13 @@
 #include <vector>
 
 #include "base/counters.h"
+#include "host/datapath/counters.h"
 #include "wire/attachment.h"
 #include "wire/link_status.h"
 
 namespace shardnat::host {
 
-enum class HostCounter : uint8_t {
-  kPacketsToRouters,
-  kPacketsToVms,
-  kRedirects,
-  kAcksWithheld,
-  kCopiesWithheld,
-  kCloseNotices,
-  kSocketProbes,
-  kCount
-};
 std::string_view GetName(HostCounter counter);
-
-enum class HostDrop : uint8_t {
-  kNotAttached,  // Or the attachment is rejected or needs a refresh.
-  kSpoofedSource,
-  kWrongRecipient,  // A datagram for another attachment of the VM, or for another address.
-  kVmRateLimited,
-  kVmFlowLimit,
-  kStaleDevicePacket,
-  kMalformedPacket,
-  kUnsupportedPacket,
-  kPacketTooBig,
-  kMalformedDatagram,
-  kAuthenticationFailed,
-  kStalePacket,
-  kCount,
-};
 std::string_view GetName(HostDrop drop);
 
 enum class AttachmentState : uint8_t {

@@ -21,6 +21,8 @@ class MapFollower {
   }
   MapVersion GetVersion() const { return placement::GetVersion(map()); }
 
+  MapVersion GetOfferedVersion() const { return highest_offered_version_; }
+
   // Schedules a fetch if a server has a `version` that no server has offered before. If all
   // servers keep offering lower versions, as after a restore of the store, it fetches theirs,
   // even if that has reached its own version by then. A server without a map offers 0.

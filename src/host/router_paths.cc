@@ -23,17 +23,23 @@ constexpr Duration kMaxReportedSilence = kIdleProbeInterval + 50ms;
 
 }  // namespace
 
-RouterPaths::RouterPaths(const HostConfig& config, Random random, DatagramSender& sender,
+RouterPaths::RouterPaths(const HostConfig& config, Random random, HostEntry& host,
+                         DatagramSender& sender, std::vector<CopySource*> copy_sources,
                          DatagramPredicate is_copy_obsolete)
     : path_(tunnel::GetHostPath(config.id)),
       slice_addresses_(config.slice_addresses),
       max_packet_age_(config.link.max_packet_age),
-      max_copy_byte_count_(config.link.replay_ring_bytes),
+      host_(host),
       sender_(sender),
+      copy_sources_(std::move(copy_sources)),
       is_copy_obsolete_(std::move(is_copy_obsolete)),
       monitor_({kProbeInterval, kMinRoundDuration, kIdleProbeInterval, kMissCount, max_packet_age_,
                 config.link.health_period},
                std::move(random), *this) {
+  host_.settings.path = path_;
+  host_.settings.first_slice_endpoint =
+      slice_addresses_ ? slice_addresses_->GetEndpoint(SliceId{0}) : Endpoint();
+  if (slice_addresses_) host_.router_choice = 0;
   SetRouters(config.routers);
 }
 
@@ -57,50 +63,39 @@ void RouterPaths::SelectRouter() {
   // The first choice spreads even a few hosts evenly, and the hash those of a failed router.
   const NextHopId first_choice =
       std::next(routers_.begin(), ToNumber(path_) % std::ssize(routers_))->first;
+  // Until a router answers, an earlier agent's choice is the best guess.
+  const bool is_starting = first_echo_time_ == kNever;
+  const RouterChoice previous = GetRouterChoice(host_);
   const auto get_rank = [&](const auto& entry) {
     const auto& [id, router] = entry;
-    return std::tuple(router.is_listed, router.state.GetRank(), id == first_choice,
-                      MixBits(uint64_t{ToNumber(path_)} << 32 | id));
+    return std::tuple(router.is_listed, router.state.GetRank(),
+                      is_starting && router.endpoint == Endpoint{previous.address, previous.port},
+                      id == first_choice, MixBits(uint64_t{ToNumber(path_)} << 32 | id));
   };
   selected_router_ = std::ranges::max_element(routers_, {}, get_rank)->first;
+  const Router& router = routers_.at(selected_router_);
+  RouterChoice choice{router.endpoint.address, router.endpoint.port,
+                      static_cast<uint8_t>(selected_router_)};
+  if (std::ranges::count_if(routers_, [](const auto& entry) { return entry.second.is_listed; }) >
+      1) {
+    if (router.state.IsUp()) choice.mode = RouterChoice::Mode::kCountedCopies;
+    if (is_starting) choice.mode = RouterChoice::Mode::kUncountedCopies;
+  }
+  tunnel::StoreShared(host_.router_choice, std::bit_cast<uint64_t>(choice));
 }
 
 bool RouterPaths::HasHealthyRouter() const {
   return slice_addresses_ || !routers_.at(selected_router_).state.is_failing;
 }
 
-void RouterPaths::SendDatagram(Time now, uint64_t flow_hash, tunnel::Type type,
-                               tunnel::AttachedHeader header, const tunnel::MacKey& key,
-                               Bytes body) {
-  const auto port_index = flow_hash % DatagramTrain::kFlowPortCount;
-  if (slice_addresses_) {
-    const auto append = [&](Buffer& buffer) {
-      tunnel::AppendAttachedDatagram(type, header, key, body, buffer);
-    };
-    return batch_.AddDatagram(slice_addresses_->GetEndpoint(header.hop.slice),
-                              SocketIndex::kPrimary, append, port_index);
-  }
-  Router& router = routers_.at(selected_router_);
-  // The agent repeats its messages itself.
-  const bool is_starting = first_echo_time_ == kNever;
-  const bool keeps_copy = routers_.size() > 1 && (router.state.IsUp() || is_starting) &&
-                          type == tunnel::Type::kOutbound;
-  if (keeps_copy && !is_starting) {
-    header.hop.path = path_;
-    header.hop.round = router.round;
-    ++router.GetDatagramCount(router.round);
-  }
+void RouterPaths::SendMessage(uint64_t path_hash, const tunnel::AttachedHeader& header,
+                              const tunnel::MacKey& key, Bytes body) {
   const auto append = [&](Buffer& buffer) {
-    const size_t offset = buffer.size();
-    tunnel::AppendAttachedDatagram(type, header, key, body, buffer);
-    if (!keeps_copy) return;
-    CopyStore& copies = is_starting ? router.startup_copies : router.copies;
-    counters_.Add(LinkCounter::kReplayRingOverflows,
-                  copies.AddCopy({now, flow_hash, is_starting ? 0 : router.round},
-                                 Bytes(buffer).subspan(offset), max_copy_byte_count_));
+    tunnel::AppendAttachedDatagram(tunnel::Type::kHostMessage, header, key, body, buffer);
   };
-  batch_.AddDatagram(router.endpoint, SocketIndex::kPrimary, append, port_index);
-  counters_.Add(LinkCounter::kDatagramsSent);
+  batch_.AddDatagram(GetFabricEndpoint(host_, GetRouterChoice(host_), header.hop.slice),
+                     SocketIndex::kPrimary, append, path_hash % DatagramTrain::kFlowPortCount);
+  if (!slice_addresses_) counters_.Add(LinkCounter::kDatagramsSent);
 }
 
 bool RouterPaths::HandleEcho(Time now, Time arrival_time, const tunnel::Probe& echo) {
@@ -113,7 +108,7 @@ bool RouterPaths::HandleEcho(Time now, Time arrival_time, const tunnel::Probe& e
   // address would not be authenticated.
   const auto max_round_lag = static_cast<tunnel::Round>(max_packet_age_ / kProbeInterval) + 1;
   for (auto& [id, router] : routers_) {
-    if (!router.is_monitored || router.round - 1 - echo.round > max_round_lag) continue;
+    if (!router.is_monitored || GetRounds(id).round - 1 - echo.round > max_round_lag) continue;
     router.first_unanswered_time = kNever;
     monitor_.HandleEcho(arrival_time, id, echo);
   }
@@ -128,35 +123,44 @@ Time RouterPaths::Poll(Time now) {
     } else if (!router.is_listed && router.is_monitored) {
       router.state = {};
       monitor_.RemoveNextHop(id);
+      for (CopySource* source : copy_sources_)
+        source->DiscardCopiesBefore(static_cast<RouterId>(id), kNever);
     }
   }
   std::erase_if(routers_, [](const auto& entry) { return !entry.second.is_listed; });
   const Time probe_time = monitor_.Poll(now);
   const Time deadline = std::min(probe_time, ResolveStartupCopies());
   for (auto& [id, router] : routers_) {
-    if (router.is_monitored)
-      router.copies.DiscardCopiesBefore(monitor_.GetOldestUnconfirmedTime(id));
+    const Time oldest_time = has_startup_copies_ || !router.is_monitored
+                                 ? now - max_packet_age_
+                                 : monitor_.GetOldestUnconfirmedTime(id);
+    for (CopySource* source : copy_sources_) {
+      source->DiscardCopiesBefore(static_cast<RouterId>(id), oldest_time);
+    }
   }
   batch_.Flush(sender_);
   return deadline;
 }
 
-// An agent starts with the packets that wait in its devices, before it knows which routers work.
+// The data path sends before a new agent knows which routers work.
 Time RouterPaths::ResolveStartupCopies() {
-  if (first_echo_time_ == kNever) return kNever;
+  if (first_echo_time_ == kNever || !has_startup_copies_) return kNever;
   const Time end_time = first_echo_time_ + kMissCount * kProbeInterval;
   if (now_ < end_time) return end_time;
   for (auto& [id, router] : routers_) {
-    if (!router.state.IsUp())
-      router.startup_copies.VisitRound(0, std::bind_front(&RouterPaths::SendCopy, this));
-    router.startup_copies.DiscardCopiesBefore(kNever);
+    if (!router.state.IsUp()) SendCopies(id, std::nullopt, now_ - max_packet_age_);
   }
+  has_startup_copies_ = false;
   return kNever;
 }
 
 wire::LinkSetStatus RouterPaths::GetStatus() const {
   wire::LinkSetStatus status;
-  counters_.AddTo(status.counters);
+  Counters<LinkCounter> counters = counters_;
+  for (const CopySource* source : copy_sources_) {
+    counters.Add(LinkCounter::kReplayRingOverflows, source->GetOverflowCount());
+  }
+  counters.AddTo(status.counters);
   if (!probe_keys_[0]) return status;
   for (const auto& [id, router] : routers_) {
     constexpr std::array kStatesByHealth = {wire::LinkState::kDown, wire::LinkState::kDegraded,
@@ -169,13 +173,13 @@ wire::LinkSetStatus RouterPaths::GetStatus() const {
 }
 
 void RouterPaths::StartRound(NextHopId next_hop, tunnel::Round round) {
-  Router& router = routers_.at(next_hop);
-  router.round = round;
-  router.GetDatagramCount(round) = 0;
+  RouterRounds& rounds = GetRounds(next_hop);
+  tunnel::StoreShared(rounds.GetDatagramCount(round), 0);
+  tunnel::StoreShared(rounds.round, round);
 }
 
 uint16_t RouterPaths::CountDatagrams(NextHopId next_hop, tunnel::Round round) {
-  return routers_.at(next_hop).GetDatagramCount(round);
+  return tunnel::LoadShared(GetRounds(next_hop).GetDatagramCount(round));
 }
 
 void RouterPaths::SendProbe(NextHopId next_hop, tunnel::Round round) {
@@ -201,12 +205,20 @@ void RouterPaths::ReplayDatagrams(const tunnel::NextHopMonitor::Replay& replay) 
   // A live router has dropped a part of the round, most likely from overload. A copy of the whole
   // round would add to that.
   if (router.state.IsUp()) return;
-  router.copies.VisitRound(replay.round, std::bind_front(&RouterPaths::SendCopy, this));
+  SendCopies(replay.next_hop, replay.round, replay.start_time);
 }
 
-void RouterPaths::SendCopy(const CopyStore::Header& copy, Bytes datagram) {
+void RouterPaths::SendCopies(NextHopId router, std::optional<tunnel::Round> round,
+                             Time start_time) {
+  for (CopySource* source : copy_sources_) {
+    source->VisitCopies(static_cast<RouterId>(router), round, start_time,
+                        std::bind_front(&RouterPaths::SendCopy, this));
+  }
+}
+
+void RouterPaths::SendCopy(Time send_time, Bytes datagram) {
   const auto original = LoadUnaligned<HopHeader>(datagram.data());
-  const Duration age = now_ - copy.send_time + original.age_us * 1us;
+  const Duration age = std::max(now_ - send_time, Duration{}) + original.age_us * 1us;
   if (age > max_packet_age_ || is_copy_obsolete_(datagram)) return;
   const HopHeader hop{.flags = HopHeader::kCopyFlag,
                       .slice = original.slice,

@@ -5,26 +5,26 @@
 #include <map>
 #include <span>
 
-#include "host/copy_store.h"
 #include "host/host_config.h"
 #include "host/host_status.h"
+#include "host/packet_forwarder.h"
 #include "tunnel/attachment_token.h"
 #include "tunnel/datagram_batch.h"
 #include "tunnel/next_hop_monitor.h"
 
 namespace shardnat::host {
 
-// Sends a host's datagrams through the best of its routers, and a failed router's unconfirmed
+// Selects the best of a host's routers for its data path, and sends a failed router's unconfirmed
 // packets again through the next. It uses one at a time, because each router in use costs 40
 // probes/s.
 class RouterPaths final : private tunnel::NextHopMonitor::Delegate {
  public:
   using DatagramPredicate = std::function<bool(Bytes datagram)>;
 
-  // `config` must be valid, and `sender` must outlive the object. A copy for which
-  // `is_copy_obsolete` returns true is not replayed.
-  RouterPaths(const HostConfig& config, Random random, DatagramSender& sender,
-              DatagramPredicate is_copy_obsolete);
+  // `config` must be valid, and the references and `copy_sources` must outlive the object. A copy
+  // for which `is_copy_obsolete` returns true is not replayed.
+  RouterPaths(const HostConfig& config, Random random, HostEntry& host, DatagramSender& sender,
+              std::vector<CopySource*> copy_sources, DatagramPredicate is_copy_obsolete);
 
   // `routers` is empty only on the BGP fabric, where datagrams go to the addresses of their slices.
   void SetRouters(std::span<const wire::RouterAddress> routers);
@@ -33,16 +33,16 @@ class RouterPaths final : private tunnel::NextHopMonitor::Delegate {
   void SetProbeKey(const tunnel::AttachmentKeys& keys);
   void ClearProbeKeys() { probe_keys_ = {}; }
 
-  // See tunnel::AppendAttachedDatagram().
-  void SendDatagram(Time now, uint64_t flow_hash, tunnel::Type type, tunnel::AttachedHeader header,
-                    const tunnel::MacKey& key, Bytes body);
+  // Sends a kHostMessage, of which it keeps no copy. See tunnel::AppendAttachedDatagram().
+  void SendMessage(uint64_t path_hash, const tunnel::AttachedHeader& header,
+                   const tunnel::MacKey& key, Bytes body);
   // Returns whether the untrusted `echo` is authentic.
   bool HandleEcho(Time now, Time arrival_time, const tunnel::Probe& echo);
   // Sends all output. Returns the time of the next call.
   Time Poll(Time now);
 
-  // False while packets are lost or delayed before the router in use, or behind it.
   bool UsesBgpFabric() const { return slice_addresses_.has_value(); }
+  // False while packets are lost or delayed before the router in use, or behind it.
   bool HasHealthyRouter() const;
   wire::LinkSetStatus GetStatus() const;
 
@@ -55,14 +55,6 @@ class RouterPaths final : private tunnel::NextHopMonitor::Delegate {
     bool is_monitored = false;
     tunnel::NextHopState state;
     Time first_unanswered_time = kNever;  // Of the first probe since the last echo.
-    tunnel::Round round = 0;
-    std::array<uint16_t, 4> datagram_counts{};  // Of the last rounds, by their low bits.
-    CopyStore copies;
-    CopyStore startup_copies;  // From before the first echo of any router, all in round 0.
-
-    uint16_t& GetDatagramCount(tunnel::Round recent_round) {
-      return datagram_counts[recent_round % datagram_counts.size()];
-    }
   };
 
   struct ProbeKey {
@@ -70,10 +62,13 @@ class RouterPaths final : private tunnel::NextHopMonitor::Delegate {
     tunnel::MacKey key;
   };
 
+  RouterRounds& GetRounds(NextHopId router) { return host_.routers.at(router); }
   void SelectRouter();
   // Returns the time of the next call.
   Time ResolveStartupCopies();
-  void SendCopy(const CopyStore::Header& copy, Bytes datagram);
+  // See CopySource::VisitCopies().
+  void SendCopies(NextHopId router, std::optional<tunnel::Round> round, Time start_time);
+  void SendCopy(Time send_time, Bytes datagram);
 
   void StartRound(NextHopId next_hop, tunnel::Round round) override;
   uint16_t CountDatagrams(NextHopId next_hop, tunnel::Round round) override;
@@ -84,13 +79,15 @@ class RouterPaths final : private tunnel::NextHopMonitor::Delegate {
   const tunnel::PathIndex path_;
   const std::optional<tunnel::SliceAddresses> slice_addresses_;
   const Duration max_packet_age_;
-  const size_t max_copy_byte_count_;  // For all routers together.
+  HostEntry& host_;
   DatagramSender& sender_;
+  const std::vector<CopySource*> copy_sources_;
   const DatagramPredicate is_copy_obsolete_;
   tunnel::NextHopMonitor monitor_;
   std::map<NextHopId, Router> routers_;
   NextHopId selected_router_ = 0;
   Time first_echo_time_ = kNever;  // Of any router.
+  bool has_startup_copies_ = true;
   // The current key, and the one before it for the echoes that are under way.
   std::array<std::optional<ProbeKey>, 2> probe_keys_;
   tunnel::DatagramBatch batch_;

@@ -38,8 +38,10 @@ class ArrayCommand {
   std::vector<uint64_t> words_;
 };
 
-absl::Status ReadFeatures(const std::string& name, NicSettings& settings) {
-  constexpr uint32_t kBlockBitCount = 32;
+constexpr uint32_t kBlockBitCount = 32;
+
+// By their bit.
+absl::StatusOr<std::vector<std::string>> ListFeatures(const std::string& name) {
   ArrayCommand<ethtool_sset_info> counts(ETHTOOL_GSSET_INFO, sizeof(uint32_t));
   counts.Get()->sset_mask = uint64_t{1} << ETH_SS_FEATURES;
   RETURN_IF_ERROR(RunEthtoolCommand(name, counts.Get()));
@@ -48,7 +50,17 @@ absl::Status ReadFeatures(const std::string& name, NicSettings& settings) {
   ArrayCommand<ethtool_gstrings> names(ETHTOOL_GSTRINGS, feature_count * ETH_GSTRING_LEN);
   names.Get()->string_set = ETH_SS_FEATURES;
   RETURN_IF_ERROR(RunEthtoolCommand(name, names.Get()));
+  std::vector<std::string> features;
+  features.reserve(feature_count);
+  for (size_t index = 0; index < feature_count; ++index) {
+    features.emplace_back(reinterpret_cast<char*>(&names.Get()->data[index * ETH_GSTRING_LEN]));
+  }
+  return features;
+}
 
+absl::Status ReadFeatures(const std::string& name, NicSettings& settings) {
+  ASSIGN_OR_RETURN(const std::vector<std::string> features, ListFeatures(name));
+  const size_t feature_count = features.size();
   const uint32_t block_count = feature_count / kBlockBitCount + 1;
   ArrayCommand<ethtool_gfeatures> states(ETHTOOL_GFEATURES,
                                          block_count * sizeof(ethtool_get_features_block));
@@ -56,7 +68,7 @@ absl::Status ReadFeatures(const std::string& name, NicSettings& settings) {
   RETURN_IF_ERROR(RunEthtoolCommand(name, states.Get()));
 
   for (size_t index = 0; index < feature_count; ++index) {
-    const auto* feature = reinterpret_cast<char*>(&names.Get()->data[index * ETH_GSTRING_LEN]);
+    const std::string& feature = features[index];
     const ethtool_get_features_block& block = states.Get()->features[index / kBlockBitCount];
     const uint32_t mask = uint32_t{1} << index % kBlockBitCount;
     if ((block.active & mask) != 0) settings.active_features.insert(feature);
@@ -83,6 +95,19 @@ absl::StatusOr<NicSettings> ReadNicSettings(const std::string& name) {
     settings.hashes_udp_ports = (hash.data & RXH_L4_B_0_1) != 0;
   }
   return settings;
+}
+
+absl::Status DisableFeatures(const std::string& name, const std::set<std::string>& features) {
+  ASSIGN_OR_RETURN(const std::vector<std::string> known_features, ListFeatures(name));
+  const uint32_t block_count = (known_features.size() + kBlockBitCount - 1) / kBlockBitCount;
+  ArrayCommand<ethtool_sfeatures> changes(ETHTOOL_SFEATURES,
+                                          block_count * sizeof(ethtool_set_features_block));
+  changes.Get()->size = block_count;
+  for (size_t index = 0; index < known_features.size(); ++index) {
+    if (!features.contains(known_features[index])) continue;
+    changes.Get()->features[index / kBlockBitCount].valid |= uint32_t{1} << index % kBlockBitCount;
+  }
+  return RunEthtoolCommand(name, changes.Get());
 }
 
 absl::Status DisableVlanStripping(const std::string& name) {

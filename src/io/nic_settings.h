@@ -25,6 +25,9 @@ struct NicSettings {
 // `name` is a device of the current network namespace.
 absl::StatusOr<NicSettings> ReadNicSettings(const std::string& name);
 
+// Turns off those of `features`, by the kernel's names, that the device has.
+absl::Status DisableFeatures(const std::string& name, const std::set<std::string>& features);
+
 // Makes the device leave VLAN tags in received frames. Needs CAP_NET_ADMIN if it strips them.
 absl::Status DisableVlanStripping(const std::string& name);
 

@@ -127,15 +127,6 @@ absl::StatusOr<UdpSocket> UdpSocket::Open(Endpoint local, int buffer_bytes) {
   return socket;
 }
 
-absl::StatusOr<UdpSocket> UdpSocket::Reopen(Endpoint local, int buffer_bytes,
-                                            std::span<os::FileDescriptor> descriptors) {
-  const auto descriptor = std::ranges::find(descriptors, local, ReadLocalEndpoint);
-  if (descriptor == descriptors.end()) return Open(local, buffer_bytes);
-  UdpSocket socket(std::move(*descriptor), local);
-  RETURN_IF_ERROR(socket.SetOptions(buffer_bytes));
-  return socket;
-}
-
 absl::Status UdpSocket::SetOptions(int buffer_bytes) const {
   const int descriptor = descriptor_.Get();
   RETURN_IF_ERROR(
@@ -158,6 +149,10 @@ int UdpSocket::GetBufferBytes() const {
   return std::min(GetOption(descriptor_.Get(), SO_RCVBUF),
                   GetOption(descriptor_.Get(), SO_SNDBUF)) /
          2;
+}
+
+void UdpSocket::DisableGro() const {
+  SHARDNAT_CHECK(SetOption(descriptor_.Get(), SOL_UDP, UDP_GRO, 0) == 0);
 }
 
 void UdpSocket::MeasureWaitTimes() const {

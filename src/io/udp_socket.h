@@ -33,9 +33,6 @@ class UdpSocket {
   // Port 0 picks a free port. `buffer_bytes` applies to each direction; without CAP_NET_ADMIN the
   // kernel limits it to net.core.rmem_max and net.core.wmem_max.
   static absl::StatusOr<UdpSocket> Open(Endpoint local, int buffer_bytes = kDefaultBufferBytes);
-  // Like Open(), but takes the socket from `descriptors` if one of them is bound to `local`.
-  static absl::StatusOr<UdpSocket> Reopen(Endpoint local, int buffer_bytes,
-                                          std::span<os::FileDescriptor> descriptors);
 
   int GetDescriptor() const { return descriptor_.Get(); }
   Endpoint GetLocalEndpoint() const { return local_; }
@@ -46,6 +43,9 @@ class UdpSocket {
   // Makes a ReceiveBatch set Datagram::wait_time. The kernel then reads its clock for each packet
   // that the machine receives.
   void MeasureWaitTimes() const;
+
+  // Keeps the kernel from merging its datagrams, so that a TC program sees each alone.
+  void DisableGro() const;
 
   // Makes an EventLoop read about `limit` bytes in each iteration, instead of one ReceiveBatch of
   // any size. At least 64 KiB.

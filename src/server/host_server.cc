@@ -4,8 +4,10 @@
 #include <chrono>
 #include <cstdlib>
 
+#include "bpf/pin_directory.h"
 #include "os/clock.h"
 #include "server/signals.h"
+#include "server/tun_bridge.h"
 
 namespace shardnat::server {
 namespace {
@@ -38,13 +40,12 @@ void ReportWarning(EventSink& events, const std::string& name, const absl::Statu
     events.ReportEvent({Event::Severity::kWarning, name, std::string(status.message())});
 }
 
-absl::StatusOr<ConnectionMemory> OpenRuntimeFile(const std::string& node_name) {
-  const char* directory = std::getenv("RUNTIME_DIRECTORY");
-  if (directory == nullptr) return MakeFailedPrecondition("RUNTIME_DIRECTORY is not set");
-  return OpenConnectionMemory(std::filesystem::path(directory) / (node_name + "-flows"));
+void ReportDeviceError(EventSink& events, const absl::Status& status) {
+  if (status.ok()) return;
+  events.ReportEvent({Event::Severity::kError, "vm_device_failed", std::string(status.message())});
 }
 
-// Beside the flow table, whose flows it serves. Empty if the agent has no such directory.
+// Empty if the agent has no such directory.
 std::filesystem::path GetSavedMapPath(const config::HostConfig& config) {
   const char* directory = std::getenv("RUNTIME_DIRECTORY");
   return directory == nullptr ? "" : std::filesystem::path(directory) / (config.node.name + "-map");
@@ -76,6 +77,17 @@ absl::StatusOr<std::unique_ptr<HostServer>> HostServer::Start(const config::Sour
   return server;
 }
 
+absl::Status HostServer::UnloadDataPath(config::HostConfig config) {
+  RETURN_IF_ERROR(CompleteListenEndpoint(config));
+  // While this process has the socket, no agent can start.
+  const absl::StatusOr<io::UdpSocket> socket = io::UdpSocket::Open(config.node.listen);
+  if (!socket.ok()) {
+    return MakeFailedPrecondition("stop the agent first: {}",
+                                  std::string(socket.status().message()));
+  }
+  return host::KernelDataPath::Unload(config.node.bpf_directory / config.node.name, config.core.id);
+}
+
 absl::Status HostServer::StartAgent() {
   const config::HostConfig& config = GetConfig();
   const std::lock_guard lock(mutex_);
@@ -86,20 +98,15 @@ absl::Status HostServer::StartAgent() {
   saved_map_.emplace(GetSavedMapPath(config));
   const absl::StatusOr<placement::MapPointer> saved_map = saved_map_->Load();
   ReportWarning(GetEventSink(), "map_not_saved", saved_map.status());
-  RETURN_IF_ERROR(StartDescriptorStore());
   RunMaintenance();
 
-  std::vector<io::UdpSocket> sockets;
-  ASSIGN_OR_RETURN(io::UdpSocket socket,
-                   io::UdpSocket::Reopen(config.node.listen, config.node.socket_buffer_bytes,
-                                         inherited_descriptors_));
-  socket.SetReadByteLimit(io::kReadByteLimit);
+  // The socket comes first, so that a second agent fails before it changes any table.
+  ASSIGN_OR_RETURN(Worker* const worker, AddWorker(/*socket_count=*/1));
+  const io::UdpSocket& socket = worker->GetTransport().GetSockets().front();
   socket.MeasureWaitTimes();
-  sockets.push_back(std::move(socket));
-  ASSIGN_OR_RETURN(Worker* const worker,
-                   AddWorker(std::make_unique<io::UdpTransport>(std::move(sockets))));
-  RETURN_IF_ERROR(worker->GetTransport().OpenFlowSockets());
-  VmSwitch& vm_switch = switch_.emplace(*worker, GetEventSink(), connection_memory_);
+  socket.DisableGro();
+  RETURN_IF_ERROR(LoadDataPath());
+  RETURN_IF_ERROR(AddEventInput(*worker));
   auto agent = std::make_unique<host::HostAgent>(
       config.core,
       host::HostEnvironment{
@@ -107,54 +114,66 @@ absl::Status HostServer::StartAgent() {
           .send_clock_offset = send_clock_->GetOffset(),
           .report_send_clock_offset = [this](Duration offset) { send_clock_->SetOffset(offset); },
           .saved_map = saved_map.value_or(nullptr),
-          .report_map = [this](const placement::MapPointer& map) { saved_map_->SetMap(map); },
-          .flow_memory = connection_memory_.flows},
-      Random::CreateFromEntropy(), worker->GetSender(), GetEventSink(), vm_switch);
+          .report_map = [this](const placement::MapPointer& map) { saved_map_->SetMap(map); }},
+      Random::CreateFromEntropy(), data_path_->tables(), data_path_->copies(), worker->GetSender(),
+      GetEventSink(), *data_path_);
   ASSIGN_OR_RETURN(devices_, OpenDevices(changes_.ApplyTo(config.vms), /*required_vms=*/{}));
-  inherited_descriptors_.clear();
-  StoreDescriptors();
-  std::map<VmId, uint64_t> read_counts;
-  for (const auto& [id, vm] : devices_) read_counts[id] = vm.device->GetReadCounter();
-  connection_memory_.EraseOutdatedConnections(read_counts);
-  RETURN_IF_ERROR(vm_switch.SetVms(devices_, *agent));
-  RETURN_IF_ERROR(StartWorker(0, std::move(agent)));
-  // It enters each VM's network namespace, for which the queued packets must not wait.
-  device_drops_.SetDevices(devices_);
+  RETURN_IF_ERROR(switch_.emplace(*data_path_).SetVms(devices_, *agent));
+
+  // Even new tables are complete now, so the programs can replace those of an earlier agent. The
+  // underlay's come first: a flow's entry must see all packets after the VM's that has created it.
+  RETURN_IF_ERROR(
+      underlay_.emplace(*data_path_, config.uses_xdp, GetEventSink()).Refresh(config.core));
+  for (const auto& [id, device] : devices_) {
+    ReportDeviceError(GetEventSink(), ConnectVmDevice(device, *data_path_));
+  }
+  return StartWorker(0, std::move(agent));
+}
+
+absl::Status HostServer::LoadDataPath() {
+  const config::HostConfig& config = GetConfig();
+  const absl::StatusOr<std::filesystem::path> directory =
+      bpf::OpenPinDirectory(config.node.bpf_directory / config.node.name,
+                            host::KernelDataPath::GetLayoutName(config.flow_capacity));
+  ReportWarning(GetEventSink(), "flow_tables_not_stored", directory.status());
+  ASSIGN_OR_RETURN(
+      data_path_,
+      host::KernelDataPath::Load(
+          {.pin_directory = directory.value_or(""),
+           .flow_capacity = config.flow_capacity,
+           .copy_byte_count = config.core.slice_addresses ? 0 : config.core.link.replay_ring_bytes,
+           .host = config.core.id}));
   return absl::OkStatus();
 }
 
-absl::Status HostServer::StartDescriptorStore() {
-  const std::string name = "shardnat-" + GetConfig().node.name;
-  inherited_descriptors_ = io::DescriptorStore::TakeDescriptors(name);
-  absl::StatusOr<ConnectionMemory> memory = OpenRuntimeFile(GetConfig().node.name);
-  ReportWarning(GetEventSink(), "flow_tables_not_stored", memory.status());
-  if (!memory.ok()) memory = MapConnectionMemory(inherited_descriptors_);
-  ASSIGN_OR_RETURN(connection_memory_, std::move(memory));
-  auto store = io::DescriptorStore::Start(name, connection_memory_.file.Get());
-  ReportWarning(GetEventSink(), "descriptors_not_stored", store.status());
-  if (store.ok()) descriptor_store_ = *std::move(store);
-  return absl::OkStatus();
-}
-
-void HostServer::StoreDescriptors() {
-  if (!descriptor_store_) return;
-  std::vector descriptors = {GetWorker(0).GetTransport().GetSockets().front().GetDescriptor()};
-  for (const auto& [id, vm] : devices_) descriptors.push_back(vm.device->GetDescriptor());
-  ReportWarning(GetEventSink(), "descriptors_not_stored",
-                descriptor_store_->SetDescriptors(descriptors));
+absl::Status HostServer::AddEventInput(Worker& worker) {
+  const auto read_events = [this](Time& now) {
+    const bool is_drained =
+        data_path_->ReadEvents([&](const host::AgentEvent& event, Bytes packet) {
+          GetCore(0).HandleEvent(now, event, packet);
+        });
+    return is_drained ? InputState::kDrained : InputState::kBacklogged;
+  };
+  return worker.AddDatagramInput({.descriptor = data_path_->GetEventDescriptor(),
+                                  .read_datagrams = read_events,
+                                  .add_drop_counters = [](CounterMap&) {}});
 }
 
 void HostServer::RunMaintenance() {
   ReportWarning(GetEventSink(), "send_clock_not_saved", send_clock_->SaveIfDue(os::ReadClock()));
   ReportWarning(GetEventSink(), "map_not_saved", saved_map_->SaveIfChanged());
-  // A device's packets have no arrival time, so the expiry bounds their age, also after a pause.
-  if (descriptor_store_) descriptor_store_->SetExpiry(GetConfig().core.link.max_packet_age);
+  if (const std::lock_guard lock(underlay_mutex_); underlay_) {
+    const absl::Status status = underlay_->Refresh(underlay_config_);
+    if (std::exchange(underlay_status_, status) != status) {
+      ReportWarning(GetEventSink(), "underlay_not_attached", status);
+    }
+  }
   if (!changes_file_.HasFailed()) return;
   const std::lock_guard lock(mutex_);
   changes_.Save(changes_file_).IgnoreError();
 }
 
-// No successor can start before this process has ended, so the worker forwards until it can end.
+// No successor can start before this process has ended, so the worker runs until it can end.
 // process.shutdown_timeout does not apply, because it would stop only the worker.
 absl::Status HostServer::BeginShutdown() {
   while (changes_file_.HasPendingWrite() || send_clock_->GetFile().HasPendingWrite()) {
@@ -206,15 +225,9 @@ absl::Status HostServer::DetachVm(VmId vm, uint32_t max_move_counter, bool delet
   config::VmChanges changes = changes_;
   RETURN_IF_ERROR(changes.DetachVm(vm, configured_vms_));
   RETURN_IF_ERROR(CheckStateDirectory());
-  std::optional<config::DeviceLocation> deleted_device;
-  if (deletes_device && devices_.contains(vm) && devices_.at(vm).IsCurrent()) {
-    deleted_device = devices_.at(vm).config.device;
-  }
-  RETURN_IF_ERROR(ApplyVms(changes.ApplyTo(configured_vms_), {}));
+  RETURN_IF_ERROR(ApplyVms(changes.ApplyTo(configured_vms_), {},
+                           deletes_device ? std::optional(vm) : std::nullopt));
   changes_ = changes;
-  if (deleted_device) {
-    ReportWarning(GetEventSink(), "vm_device_not_deleted", DeleteCreatedDevice(*deleted_device));
-  }
   ReportWarning(GetEventSink(), "vm_detach_not_saved", changes_.Save(changes_file_));
   return absl::OkStatus();
 }
@@ -232,6 +245,12 @@ absl::StatusOr<config::NodeSettings> HostServer::ApplyConfig(const config::Sourc
   RETURN_IF_ERROR(
       ApplyVms(changes_.ApplyTo(config.vms), FindChangedVms(configured_vms_, config.vms)));
   configured_vms_ = config.vms;
+  {
+    // A new router needs its interface before it can be selected. RunMaintenance() reports errors.
+    const std::lock_guard underlay_lock(underlay_mutex_);
+    underlay_config_ = config.core;
+    underlay_->Refresh(underlay_config_).IgnoreError();
+  }
   RETURN_IF_ERROR(PostToWorkers([config](host::HostAgent& agent, Time) {
     agent.SetKeys(config.core.host_keys);
     agent.SetRouters(config.core.routers);
@@ -249,33 +268,44 @@ absl::StatusOr<VmDeviceMap> HostServer::OpenDevices(const std::vector<config::Vm
       return entry.second.config.device == vm.device && entry.second.IsCurrent();
     });
     absl::StatusOr<VmDevice> device =
-        reusable != devices_.end()
-            ? VmDevice{vm, reusable->second.device, reusable->second.namespace_inode}
-            : OpenVmDevice(vm, mtu, inherited_descriptors_);
+        reusable != devices_.end() ? reusable->second : OpenVmDevice(vm, mtu);
+    // At the start, StartAgent() connects them.
+    if (device.ok() && reusable == devices_.end() && switch_) {
+      if (const absl::Status status = ConnectVmDevice(*device, *data_path_); !status.ok()) {
+        DeleteTunBridge(device->interface_index);
+        device = status;
+      }
+    }
     if (device.ok()) {
+      device->config = vm;
       devices[vm.attachment.vm] = *std::move(device);
     } else if (required_vms.contains(vm.attachment.vm)) {
       return device.status();
     } else {
-      GetEventSink().ReportEvent(
-          {Event::Severity::kError, "vm_device_failed", std::string(device.status().message())});
+      ReportDeviceError(GetEventSink(), device.status());
     }
   }
   return devices;
 }
 
 absl::Status HostServer::ApplyVms(const std::vector<config::VmConfig>& vms,
-                                  const std::set<VmId>& required_vms) {
+                                  const std::set<VmId>& required_vms,
+                                  std::optional<VmId> deleted_vm) {
   ASSIGN_OR_RETURN(VmDeviceMap devices, OpenDevices(vms, required_vms));
   absl::Status status;
   RETURN_IF_ERROR(RunOnWorker(0, [&](host::HostAgent& agent, Time) {
     status = switch_->SetVms(devices, agent);
     if (!status.ok()) status.Update(switch_->SetVms(devices_, agent));
   }));
-  // Closing a device is slow, so the last reference is dropped here and not on the worker.
-  if (status.ok()) devices_ = std::move(devices);
-  device_drops_.SetDevices(devices_);
-  StoreDescriptors();
+  // Closing a device is slow, so it happens here and not on the worker.
+  if (status.ok()) std::swap(devices_, devices);
+  std::set<const io::TunDevice*> used_devices;
+  for (const auto& [id, device] : devices_) used_devices.insert(device.device.get());
+  for (const auto& [id, device] : devices) {
+    if (used_devices.contains(device.device.get())) continue;
+    ReportWarning(GetEventSink(), "vm_device_not_deleted",
+                  DisconnectVmDevice(device, id == deleted_vm));
+  }
   return status;
 }
 

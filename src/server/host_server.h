@@ -9,9 +9,7 @@
 #include "config/host_config.h"
 #include "config/vm_changes.h"
 #include "host/host_agent.h"
-#include "io/descriptor_store.h"
-#include "server/connection_memory.h"
-#include "server/device_drop_counter.h"
+#include "server/host_underlay.h"
 #include "server/node_server.h"
 #include "server/saved_map.h"
 #include "server/send_clock.h"
@@ -19,13 +17,17 @@
 
 namespace shardnat::server {
 
-// Runs a host agent with one TUN device for each VM. The devices are persistent, so a VM keeps its
-// address, routes and connections through a restart of the agent.
-// The socket and the devices stay open through a brief restart, so their queues lose no packet.
+// Runs a host agent, and its data path in the kernel. That and the VMs' devices outlive the
+// process.
 class HostServer final : public CoreServer<host::HostAgent, config::HostConfig> {
  public:
   static absl::StatusOr<std::unique_ptr<HostServer>> Start(const config::Source& source);
-  ~HostServer() override { StopWorkers(); }
+  // Removes what a stopped agent has left in the kernel, except for its VMs' devices.
+  static absl::Status UnloadDataPath(config::HostConfig config);
+  ~HostServer() override {
+    StopWorkers();
+    DestroyCores();
+  }
 
   // Adds a VM, or replaces its attachment or device. Like DetachVm(), it needs `state_directory`,
   // where it saves the change for the next start. After an error, no shard has seen the attachment.
@@ -47,36 +49,35 @@ class HostServer final : public CoreServer<host::HostAgent, config::HostConfig> 
   using CoreServer::CoreServer;
 
   absl::Status StartAgent();
-  absl::Status StartDescriptorStore();
+  absl::Status LoadDataPath();
+  absl::Status AddEventInput(Worker& worker);
   absl::Status CheckStateDirectory() const;
   void RunMaintenance() override;
   absl::Status BeginShutdown() override;
-  absl::Status AddDeviceDropCounters(CounterMap& total) const override {
-    total["device_queue_full"] += device_drops_.ReadTotal();
-    return absl::OkStatus();
-  }
   absl::StatusOr<config::NodeSettings> ApplyConfig(const config::Source& source) override;
 
   // These need `mutex_`. Only a VM in `required_vms` fails the call if its device cannot be
   // opened. Any other is logged and skipped: one VM's deleted namespace must not affect the rest.
   absl::StatusOr<VmDeviceMap> OpenDevices(const std::vector<config::VmConfig>& vms,
                                           const std::set<VmId>& required_vms);
+  // It deletes the device of `deleted_vm` if an agent has created that.
   absl::Status ApplyVms(const std::vector<config::VmConfig>& vms,
-                        const std::set<VmId>& required_vms);
-  void StoreDescriptors();
+                        const std::set<VmId>& required_vms,
+                        std::optional<VmId> deleted_vm = std::nullopt);
 
-  std::optional<io::DescriptorStore> descriptor_store_;
-  std::vector<os::FileDescriptor> inherited_descriptors_;  // Only during the start.
+  std::unique_ptr<host::KernelDataPath> data_path_;
   std::optional<VmSwitch> switch_;
   std::optional<SendClock> send_clock_;
   std::optional<SavedMap> saved_map_;
-  ConnectionMemory connection_memory_;
+  std::mutex underlay_mutex_;  // Guards the next three.
+  std::optional<HostUnderlay> underlay_;
+  host::HostConfig underlay_config_ = GetConfig().core;
+  absl::Status underlay_status_;
   std::mutex mutex_;
   std::vector<config::VmConfig> configured_vms_;
   config::VmChanges changes_;
   os::StateFile changes_file_{GetConfig().vm_changes_file, os::kPrivateFileMode};
   VmDeviceMap devices_;
-  mutable DeviceDropCounter device_drops_;
 };
 
 }  // namespace shardnat::server

@@ -4,12 +4,13 @@
 
 #include "io/interface_alias.h"
 #include "io/network_interface.h"
+#include "io/route_lookup.h"
 #include "os/network_namespace.h"
+#include "server/tun_bridge.h"
 
 namespace shardnat::server {
 namespace {
 
-constexpr int kQueuePacketCount = 4096;
 constexpr const char* kCreatedDeviceAlias = "created by shardnat";
 constexpr Ipv4Prefix kDefaultRoute = {.length = 0};
 
@@ -17,7 +18,6 @@ absl::Status ConfigureNewDevice(const config::VmConfig& vm, size_t mtu) {
   ASSIGN_OR_RETURN(io::NetworkInterface interface, io::NetworkInterface::Open(vm.device.name));
   RETURN_IF_ERROR(io::SetInterfaceAlias(vm.device.name, kCreatedDeviceAlias));
   RETURN_IF_ERROR(interface.SetMtu(mtu));
-  RETURN_IF_ERROR(interface.SetTransmitQueueLength(kQueuePacketCount));
   RETURN_IF_ERROR(interface.SetLinkUp());
   if (vm.device.network_namespace.empty()) return absl::OkStatus();
   RETURN_IF_ERROR(interface.SetAddress(vm.attachment.inside_address));
@@ -29,6 +29,11 @@ std::optional<uint64_t> FindInode(const std::filesystem::path& path) {
   return stat(path.c_str(), &status) == 0 ? std::optional(status.st_ino) : std::nullopt;
 }
 
+absl::Status NameVm(const config::VmConfig& vm, const absl::Status& error) {
+  return MakeError(error.code(), "VM {}: {}", ToNumber(vm.attachment.vm),
+                   std::string(error.message()));
+}
+
 }  // namespace
 
 bool VmDevice::IsCurrent() const {
@@ -37,27 +42,47 @@ bool VmDevice::IsCurrent() const {
   return device->IsPersistent() && (!inode || inode == namespace_inode);
 }
 
-absl::StatusOr<VmDevice> OpenVmDevice(const config::VmConfig& vm, size_t mtu,
-                                      std::span<os::FileDescriptor> descriptors) {
-  std::shared_ptr<io::TunDevice> device;
-  const std::optional<uint64_t> namespace_inode = FindInode(vm.device.network_namespace);
-  const absl::Status status = os::RunInNetworkNamespace(vm.device.network_namespace, [&] {
-    ASSIGN_OR_RETURN(device, io::TunDevice::Open(vm.device.name, io::TunDevice::QueueMode::kSingle,
-                                                 descriptors));
-    ASSIGN_OR_RETURN(device->GetReadCounter(), io::ReadTransmitCount(vm.device.name));
-    if (device->IsPersistent()) return absl::OkStatus();
-    // Persistence comes last, so that a failure leaves no partly configured device behind.
-    RETURN_IF_ERROR(ConfigureNewDevice(vm, mtu));
-    return device->MakePersistent();
-  });
-  if (status.ok()) return VmDevice{vm, std::move(device), namespace_inode};
-  return MakeError(status.code(), "VM {}: {}", ToNumber(vm.attachment.vm),
-                   std::string(status.message()));
+absl::StatusOr<VmDevice> OpenVmDevice(const config::VmConfig& vm, size_t mtu) {
+  VmDevice device{.config = vm, .namespace_inode = FindInode(vm.device.network_namespace)};
+  const absl::Status status = [&]() -> absl::Status {
+    RETURN_IF_ERROR(os::RunInNetworkNamespace(vm.device.network_namespace, [&] {
+      ASSIGN_OR_RETURN(device.device,
+                       io::TunDevice::Open(vm.device.name, io::TunDevice::QueueMode::kSingle));
+      device.tun_index = if_nametoindex(vm.device.name.c_str());
+      if (device.device->IsPersistent()) return absl::OkStatus();
+      // Persistence comes last, so that a failure leaves no partly configured device behind.
+      RETURN_IF_ERROR(ConfigureNewDevice(vm, mtu));
+      return device.device->MakePersistent();
+    }));
+    ASSIGN_OR_RETURN(device.interface_index, OpenTunBridge(vm.device, device.tun_index));
+    return absl::OkStatus();
+  }();
+  if (!status.ok()) return NameVm(vm, status);
+  return device;
 }
 
-absl::Status DeleteCreatedDevice(const config::DeviceLocation& location) {
+absl::Status ConnectVmDevice(const VmDevice& device, const host::KernelDataPath& data_path) {
+  const absl::Status status = [&]() -> absl::Status {
+    // Without its program, the host's end would pass frames to the host's IP stack.
+    RETURN_IF_ERROR(data_path.AttachToVmDevice(device.interface_index));
+    ASSIGN_OR_RETURN(
+        io::NetworkInterface bridge,
+        io::NetworkInterface::Open(io::Route{device.interface_index}.GetInterfaceName()));
+    RETURN_IF_ERROR(bridge.SetLinkUp());
+    return os::RunInNetworkNamespace(device.config.device.network_namespace,
+                                     [&] { return data_path.AttachToTun(device.tun_index); });
+  }();
+  return status.ok() ? status : NameVm(device.config, status);
+}
+
+absl::Status DisconnectVmDevice(const VmDevice& device, bool deletes_device) {
+  DeleteTunBridge(device.interface_index);
+  if (!device.IsCurrent()) return absl::OkStatus();
+  const config::DeviceLocation& location = device.config.device;
   return os::RunInNetworkNamespace(location.network_namespace, [&] {
-    return io::DeleteInterfaceWithAlias(location.name, kCreatedDeviceAlias);
+    host::KernelDataPath::DetachFromTun(device.tun_index);
+    return deletes_device ? io::DeleteInterfaceWithAlias(location.name, kCreatedDeviceAlias)
+                          : absl::OkStatus();
   });
 }
 
@@ -69,36 +94,16 @@ absl::Status VmSwitch::SetVms(const VmDeviceMap& vms, host::HostAgent& agent) {
       continue;
     }
     RETURN_IF_ERROR(agent.DetachVm(old_vm->first));
-    worker_.RemoveDevice(*old_vm->second.device);
     old_vm = vms_.erase(old_vm);
   }
   for (const auto& [id, vm] : vms) {
     const auto old_vm = vms_.find(id);
-    const bool is_connected = old_vm != vms_.end();
-    if (is_connected && old_vm->second.config == vm.config) continue;
+    if (old_vm != vms_.end() && old_vm->second.config == vm.config) continue;
     RETURN_IF_ERROR(agent.AttachVm(vm.config.attachment));
     vms_[id] = vm;
-    if (!is_connected) RETURN_IF_ERROR(ConnectDevice(id, *vm.device, agent));
+    RETURN_IF_ERROR(data_path_.BindDevice(id, vm.interface_index));
   }
   return absl::OkStatus();
 }
-
-absl::Status VmSwitch::ConnectDevice(VmId id, io::TunDevice& device, host::HostAgent& agent) {
-  const auto receive_packets = [id, &agent](Time now, std::span<const Bytes> packets) {
-    agent.ReceiveFromVm(now, id, packets);
-  };
-  const auto try_receive_large_packet = [id, &agent](Time now, const packet::LargePacket& packet) {
-    return agent.TryReceiveLargeFromVm(now, id, packet);
-  };
-  const auto report_failure = [this, id](const absl::Status& error) {
-    events_.ReportEvent({Event::Severity::kError, "vm_device_failed",
-                         fmt::format("VM {}: {}; reload to create the device again", ToNumber(id),
-                                     std::string(error.message()))});
-  };
-  connection_memory_.TrackReads(id, device);
-  return worker_.AddDevice(device, {receive_packets, try_receive_large_packet, report_failure});
-}
-
-void VmSwitch::WritePacket(VmId vm, Bytes packet) { vms_.at(vm).device->WritePacket(packet); }
 
 }  // namespace shardnat::server

@@ -2,9 +2,7 @@
 
 import socket
 import struct
-import subprocess
 import time
-from pathlib import Path
 
 import pytest
 
@@ -115,32 +113,12 @@ def close_during_takeover(cluster):
     return owner
 
 
-def close_during_takeover_and_restart_agent(cluster, fault):
+def test_restarted_agent_reports_a_close_that_a_takeover_missed(start_cluster):
+    cluster = start_cluster(shards=3, hosts=1, settings=TAKEOVER_SETTINGS)
     owner = close_during_takeover(cluster)
-    cluster.run("cluster", fault, "host-0")
+    cluster.run("cluster", "kill", "host-0")
     cluster.start_node("host-0")
     cluster.wait_until_healthy(without=[owner])
-
-
-def get_runtime_directory(cluster):
-    return Path(f"/run/{cluster.description['namespace_prefix']}runtime")
-
-
-def test_restarted_agent_reports_a_close_that_a_takeover_missed(start_cluster):
-    """The runtime directory is too small for the table, so only the agent's child keeps it."""
-    cluster = start_cluster(shards=3, hosts=1, settings=TAKEOVER_SETTINGS)
-    cluster.crash_node("host-0")
-    (get_runtime_directory(cluster) / "host-0-flows").unlink()
-    subprocess.run(["mount", "-o", "remount,size=8m", get_runtime_directory(cluster)], check=True)
-    cluster.start_node("host-0")
-    cluster.wait_until_healthy()
-    close_during_takeover_and_restart_agent(cluster, "kill")
-    wait_for_no_session(cluster)
-
-
-def test_agent_without_its_predecessors_child_reports_a_close(start_cluster):
-    cluster = start_cluster(shards=3, hosts=1, settings=TAKEOVER_SETTINGS)
-    close_during_takeover_and_restart_agent(cluster, "crash")
     wait_for_no_session(cluster)
 
 
@@ -214,10 +192,8 @@ def test_half_closed_timeout_of_a_tenant_ends_only_half_closed_connections(start
 
 def test_tuple_that_was_reused_under_another_agent_keeps_its_session(start_cluster):
     """The second of three agents does not use the first one's table."""
-    def restart_agent(old_name, new_name):
-        cluster.crash_node("host-0")
-        directory = get_runtime_directory(cluster)
-        (directory / old_name).replace(directory / new_name)
+    def restart_agent(fault):
+        cluster.run("cluster", fault, "host-0")
         cluster.start_node("host-0")
 
     cluster = start_cluster(shards=3, hosts=1, settings=SHORT_TIMERS)
@@ -226,9 +202,9 @@ def test_tuple_that_was_reused_under_another_agent_keeps_its_session(start_clust
     abort_connection(client)
     wait_until(lambda: not list_sessions(cluster), "the first session ends")
     server.close()
-    restart_agent("host-0-flows", "outdated")
+    restart_agent("crash")
     client, server = connect_pair(cluster, client_port)
-    restart_agent("outdated", "host-0-flows")
+    restart_agent("kill")
     time.sleep(2)  # No router replays the handshake any more.
     crash_owner(cluster)
     wait_beyond_timers()

@@ -10,13 +10,13 @@ def count_host_drops(cluster):
     return cluster.get_status()["hosts"][0]["drops"]
 
 
-def test_overflow_of_a_vms_device_is_counted(start_cluster):
+def test_overflow_of_the_agents_queue_is_counted(start_cluster):
     cluster = start_cluster(shards=2, hosts=1, tenants=1)
     client = cluster.create_socket("vm-1-0", socket.SOCK_DGRAM)
     cluster.run("cluster", "pause", "host-0")
-    for _ in range(6000):
-        client.sendto(b"x", (SERVER_ADDRESS, 9))
+    for _ in range(300):
+        client.sendto(bytes(60_000), (SERVER_ADDRESS, 9))
     cluster.run("cluster", "resume", "host-0")
-    # The device's queue holds 4,096 packets, and its qdisc may hold 500.
-    wait_until(lambda: count_host_drops(cluster).get("device_queue_full", 0) >= 1000,
+    # Of these 13,200 fragments, a VM's part of the queue holds under 6,000.
+    wait_until(lambda: count_host_drops(cluster).get("agent_queue_full", 0) >= 7000,
                "the host agent reports the drops")

@@ -85,14 +85,12 @@ def test_packets_wait_for_a_killed_agent_up_to_the_maximum_age(start_cluster, pa
     wait_until(lambda: all("State:\tT" in path.read_text()
                            for path in Path(f"/proc/{pid}/task").glob("*/status")),
                "all threads of the agent have stopped")
-    client.send(b"during")
-    server.send(b"during")
+    client.send(b"during".ljust(3000))  # Only the agent sends fragments.
     time.sleep(pause_s)
     cluster.run("cluster", "kill", "host-0")
     cluster.start_node("host-0")
-    for sender, receiver in ((client, server), (server, client)):
-        sender.send(b"after")
-        assert receiver.recv(100) == expected
+    client.send(b"after".ljust(3000))
+    assert server.recv(3000).strip() == expected
 
 
 def test_key_rotation_loses_no_packet_and_idle_flows_follow_a_move(cluster, traffic):
@@ -131,3 +129,18 @@ def test_restarted_agent_has_its_map_before_any_answer(start_cluster):
     cluster.partition_nodes(["host-0"], ["router-0", "router-1", "shard-0", "shard-1"])
     cluster.run("cluster", "start", "host-0")
     assert cluster.get_node_status("host-0")["map_version"] == version > 0
+
+
+def test_flows_open_and_continue_without_an_agent(start_cluster, start_traffic):
+    cluster = start_cluster(shards=2, hosts=1)
+    traffic = start_traffic(cluster)
+    traffic.open_flows(20, interval_s=0.005)
+    for commands in (["pause", "resume"], ["kill", "start"], ["stop", "start"]):
+        cluster.run("cluster", commands[0], "host-0")
+        time.sleep(1.5)  # Longer than failover.max_packet_age.
+        traffic.open_flows(10, interval_s=0.005)
+        traffic.audit_flows(allow_loss=False)
+        assert not any(shard["unreachable_hosts"] for shard in cluster.get_status()["shards"])
+        cluster.run("cluster", commands[1], "host-0")
+    traffic.audit_flows(allow_loss=False)
+    assert cluster.get_node_status("host-0")["counters"]["packets_to_agent"] == 0

@@ -51,10 +51,16 @@ def test_flows_resume_during_a_one_way_cut(cluster, traffic, peers, kind, avoide
     traffic.audit_flows(allow_loss=False)
 
 
-def test_flows_resume_while_an_ecmp_path_to_a_host_is_cut(cluster, traffic):
+def test_flows_resume_while_an_ecmp_path_to_a_host_is_cut(start_cluster, start_traffic):
+    cluster = start_cluster(settings={"host-0:underlay.xdp": "false"})
+    traffic = start_traffic(cluster)
     open_flows(cluster, traffic)
+    # The host's programs would take the shard's datagrams before nftables.
+    address = cluster.describe_node(SHARD)["address"]
+    cluster.run_in("host-0", "tc", "filter", "add", "dev", "eth0", "ingress", "pref", "1",
+                   "protocol", "ip", "u32", "match", "ip", "src", address, "flowid", "1")
     # Each source port is a path. The first datagram selects the one that is cut.
-    match = f"ip saddr {cluster.describe_node(SHARD)['address']}"
+    match = f"ip saddr {address}"
     cluster.run_in("host-0", "nft", f"""add table ip fault
         add set ip fault ports {{ type inet_service; flags dynamic; size 1; }}
         add chain ip fault input {{ type filter hook input priority 0; }}

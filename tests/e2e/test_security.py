@@ -144,6 +144,7 @@ def test_tunnel_datagram_with_a_changed_field_is_dropped_and_counted(cluster):
     with cluster.enter_namespace("host-0"):
         capture = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(ETH_P_ALL))
     with capture:
+        capture.bind(("eth0", ETH_P_ALL))
         capture.settimeout(10)
         client = cluster.create_socket("vm-1-0", socket.SOCK_DGRAM)
         client.sendto(b"captured", server.getsockname())

@@ -115,7 +115,8 @@ def test_killed_agent_has_a_successor_before_its_disk_answers(disk, start_cluste
     def try_successor():
         # `cluster start` would start none while `pid` exists.
         cluster.spawn_in("host-0", "env", environment, *command)
-        return cluster.run_in("vm-1-0", "ping", "-nc1", "-w3", SERVER_ADDRESS,
+        # Only an agent sends fragments.
+        return cluster.run_in("vm-1-0", "ping", "-nc1", "-w3", "-s3000", SERVER_ADDRESS,
                               check=False).returncode == 0
 
     with freeze_disk(disk):

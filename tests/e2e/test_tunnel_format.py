@@ -30,13 +30,13 @@ def decode_with_tcpdump(packet, path):
 
 
 def test_tcpdump_decodes_the_tunnel_and_a_large_packet_has_one_mac(start_cluster, tmp_path):
-    cluster = start_cluster(shards=2, hosts=1, tenants=1)
+    # XDP would remove a delivery's outer headers before the capture.
+    cluster = start_cluster(shards=2, hosts=1, tenants=1, settings={"host:underlay.xdp": "false"})
     client, server = open_connection(cluster, 8000)
-    # Then the capture shows single datagrams.
-    cluster.run_in("host-0", "ethtool", "-K", "eth0", "tx", "off")
     with cluster.enter_namespace("host-0"):
         capture = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(ETH_P_ALL))
     with capture, server:
+        capture.bind(("eth0", ETH_P_ALL))
         capture.settimeout(10)
         request = bytes(5000) + b"request"
         client.sendall(request)

@@ -243,7 +243,7 @@ def test_move_copies_the_flow_entries_of_an_agent_that_crashes(start_cluster, no
     restart = threading.Timer(1, cluster.start_node, ["host-0"])
 
     def crash_source():
-        cluster.crash_node("host-0")
+        cluster.run("cluster", "kill", "host-0")
         restart.start()
 
     with delay_first_response(cluster, node, path, crash_source):

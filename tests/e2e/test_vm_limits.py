@@ -44,12 +44,14 @@ def test_established_flows_are_not_limited(start_cluster, replace_agent):
         except TimeoutError:
             return False
 
+    def count_limited_packets():
+        return sum(host["drops"]["vm_rate_limited"] for host in cluster.get_status()["hosts"])
+
     wait_until(does_every_flow_deliver, "every flow is established")
+    limited_count = count_limited_packets()
     replace_agent(cluster)
     wait_until(does_every_flow_deliver, "every flow delivers again")
-    host_id = "host-1" if replace_agent is move_vm else "host-0"
-    host = next(host for host in cluster.get_status()["hosts"] if host["id"] == host_id)
-    assert host["drops"]["vm_rate_limited"] == 0
+    assert count_limited_packets() == limited_count
 
 
 def test_tuple_of_an_expired_dns_session_counts_as_a_new_flow(start_cluster):

@@ -1,190 +1,181 @@
 #pragma once
 
-// A host's flow entries: a chained hash table in flat memory, which may outlive any process. It
-// evicts nothing. One thread uses it at a time.
+// A host's flow entries: a chained hash table that evicts nothing. A CPU changes a chain or its
+// entries only while it holds the bucket's lock, and only in a context that no signal interrupts.
+// Only the agent erases an entry, so it can follow a chain without the lock.
 
-#include <array>
-#include <cstddef>
 #include <cstdint>
 
 #include "base/mix_bits.h"
-#include "host/datapath/flow_entry.h"
+#include "host/datapath/tables.h"
+#include "tunnel/bounded_loop.h"
 #include "tunnel/shared_memory.h"
 
 namespace shardnat::host {
 
-// An entry's position, counted from 1, so that zeroed memory is an empty table.
-using FlowIndex = uint32_t;
-inline constexpr FlowIndex kNoFlow = 0;
+inline uint32_t HashFlow(const HostEntry& host, const FlowId& id) {
+  const uint64_t prefix =
+      MixBits(MixBits(host.settings.flow_hash_seed ^ ToNumber(id.attachment.vm)) ^
+              id.attachment.move_counter);
+  return MixBits(MixBits(prefix ^ ToNumber(id.tuple)) + ToNumber(id.protocol)) >> 32;
+}
 
-// One attachment's part of the table.
-struct FlowShare {
-  uint32_t entry_count = 0;
-  uint32_t max_entry_count = 0;
+// A position in the chain of one flow. In BPF it must be in a map, so that the verifier does not
+// follow its values.
+struct FlowCursor {
+  FlowIndex first_index = kNoFlow;
+  FlowIndex previous_index = kNoFlow;
+  FlowIndex index = kNoFlow;  // Of the flow's entry.
+  bool has_lock = false;
+  bool is_chain_full = false;
 };
 
-// The memory holds this header, the buckets, and then blocks, of which only the first
-// `usable_count` entries need exist. Only the entries matter after a crash: see Rebuild().
-struct FlowTableHeader {
-  uint64_t hash_seed = 0;     // Secret, so that a VM cannot fill the chains of another.
-  uint32_t usable_count = 0;  // The agent raises it, up to the capacity.
-  uint32_t used_count = 0;    // The highest index that has ever held an entry.
-  uint32_t entry_count = 0;
-  uint32_t redirect_count = 0;
-  FlowIndex first_free_index = kNoFlow;
-  tunnel::CoarseTime last_scan_time = 0;
-};
-
-struct FlowBlock {
-  static constexpr uint32_t kEntryCount = 1024;
-
-  // When the agent has to look at each entry. They are apart, so that its scan reads little.
-  std::array<tunnel::CoarseTime, kEntryCount> check_times;
-  std::array<FlowIndex, kEntryCount> next_indexes;  // In a bucket's chain, or in the free list.
-  std::array<FlowEntry, kEntryCount> entries;
-};
-
+template <typename Memory>
 class FlowTable {
  public:
-  static constexpr tunnel::CoarseTime kCheckAtOnce = 0;
-  static constexpr tunnel::CoarseTime kCheckNever = UINT32_MAX;
+  FlowTable(Memory& memory, HostEntry& host) : memory_(memory), host_(host) {}
 
-  // The size of the memory up to the block with the entry `index`.
-  static constexpr size_t GetByteCount(uint32_t capacity, FlowIndex index) {
-    return sizeof(FlowTableHeader) + capacity / kEntriesPerBucket * sizeof(FlowIndex) +
-           (index + FlowBlock::kEntryCount - 1) / FlowBlock::kEntryCount * sizeof(FlowBlock);
+  // These two return null for kNoFlow.
+  FlowSlot* GetSlot(FlowIndex index) const {
+    return memory_.template GetEntry<FlowSlot>(index - 1);
+  }
+  tunnel::CoarseTime* GetCheckTime(FlowIndex index) const {
+    auto* block = memory_.template GetEntry<FlowCheckTimes>((index - 1) / FlowCheckTimes::kCount);
+    return block == nullptr ? nullptr : &tunnel::GetElement(block->times, index - 1);
+  }
+  uint32_t* GetBucket(const FlowId& id) const {
+    const uint32_t index =
+        HashFlow(host_, id) & (host_.flows.capacity / FlowBuckets::kEntriesPerBucket - 1);
+    auto* block = memory_.template GetEntry<FlowBuckets>(index / FlowBuckets::kCount);
+    return block == nullptr ? nullptr : &tunnel::GetElement(block->words, index);
   }
 
-  // `capacity` is a power of two, and at least FlowBlock::kEntryCount.
-  FlowTable(uint8_t* memory, uint32_t capacity)
-      : header_(reinterpret_cast<FlowTableHeader*>(memory)),
-        buckets_(reinterpret_cast<FlowIndex*>(header_ + 1)),
-        blocks_(reinterpret_cast<FlowBlock*>(memory + GetByteCount(capacity, kNoFlow))),
-        capacity_(capacity) {}
-
-  FlowTableHeader& header() const { return *header_; }
-  uint32_t capacity() const { return capacity_; }
-
-  // `index` is from 1 to `used_count`.
-  const FlowEntry& GetEntry(FlowIndex index) const { return GetSlot(&FlowBlock::entries, index); }
-  tunnel::CoarseTime& GetCheckTime(FlowIndex index) const {
-    return GetSlot(&FlowBlock::check_times, index);
+  // Sets `cursor.has_lock` and `cursor.first_index`. It gives up after about 100 ms, which only a
+  // virtual CPU that does not run can cause.
+  static void LockBucket(uint32_t& bucket, FlowCursor& cursor) {
+    constexpr uint16_t kPassCount = 256;
+    const auto is_busy = [bucket = &bucket, cursor = &cursor](uint32_t /*index*/) {
+      const uint32_t word = tunnel::LoadShared(*bucket);
+      cursor->first_index = word;
+      cursor->has_lock =
+          (word & FlowBuckets::kLockFlag) == 0 &&
+          __sync_val_compare_and_swap(bucket, word, word | FlowBuckets::kLockFlag) == word;
+      return !cursor->has_lock;
+    };
+    if (!is_busy(0)) return;
+    tunnel::RunBoundedLoop(kPassCount, [is_busy, cursor = &cursor](uint32_t /*index*/) {
+      tunnel::RunBoundedLoop(UINT16_MAX, is_busy);
+      return !cursor->has_lock;
+    });
+  }
+  static void UnlockBucket(uint32_t& bucket, const FlowCursor& cursor) {
+    tunnel::StoreShared(bucket, cursor.first_index);
   }
 
-  FlowIndex FindEntry(const FlowId& id) const {
-    const FlowIndex* link = FindLink(id);
-    return link == nullptr ? kNoFlow : *link;
+  // Searches the chain from `cursor.first_index`.
+  void FindEntry(const FlowId& id, FlowCursor& cursor) const {
+    cursor.previous_index = kNoFlow;
+    cursor.index = cursor.first_index;
+    cursor.is_chain_full = true;
+    tunnel::RunBoundedLoop(kMaxChainLength, [*this, id = &id, cursor = &cursor](uint32_t) {
+      const FlowSlot* slot = GetSlot(cursor->index);
+      if (slot == nullptr || slot->entry.id == *id) return cursor->is_chain_full = false;
+      cursor->previous_index = cursor->index;
+      cursor->index = slot->next_index;
+      return true;
+    });
+    if (cursor.is_chain_full) cursor.index = kNoFlow;
   }
 
-  // Returns kNoFlow if there is no room. `entry.id` must not be in the table. A share never takes
-  // more entries than remain free, so busy VMs cannot exhaust the table.
-  FlowIndex InsertEntry(FlowShare& share, const FlowEntry& entry) {
-    FlowIndex* link = FindLink(entry.id);
-    if (link == nullptr || share.entry_count >= share.max_entry_count ||
-        share.entry_count >= capacity_ - header_->entry_count ||
-        header_->entry_count == header_->usable_count) {
-      return kNoFlow;
+  // The rest needs the lock, and a cursor from FindEntry().
+
+  // Sets `cursor.index` unless there is no room. A share never takes more entries than remain free,
+  // so busy VMs cannot exhaust the table.
+  void InsertEntry(FlowCursor& cursor, uint32_t share_index, const FlowEntry& entry) const {
+    FlowTableHeader& header = host_.flows;
+    auto* share = memory_.template GetEntry<FlowShare>(share_index);
+    if (share == nullptr || cursor.is_chain_full ||
+        share->entry_count >= host_.settings.max_flow_count_per_vm ||
+        share->entry_count + tunnel::LoadShared(header.entry_count) >= header.capacity) {
+      return;
     }
-    FlowIndex index = header_->first_free_index;
-    if (index == kNoFlow) {
-      index = ++header_->used_count;
-    } else {
-      header_->first_free_index = GetNextIndex(index);
-    }
-    WriteEntry(index, entry);
-    GetCheckTime(index) = kCheckAtOnce;
-    GetNextIndex(index) = kNoFlow;
-    *link = index;
-    ++header_->entry_count;
-    ++share.entry_count;
-    return index;
+    TakeFreeIndex(cursor);
+    FlowSlot* slot = GetSlot(cursor.index);
+    if (slot == nullptr) return;
+    slot->next_index = cursor.first_index;
+    slot->share_index = share_index;
+    WriteEntry(cursor.index, *slot, entry, /*needs_check=*/true);
+    cursor.first_index = cursor.index;
+    __sync_fetch_and_add(&header.entry_count, 1);
+    __sync_fetch_and_add(&share->entry_count, 1);
   }
 
-  // If the process is killed meanwhile, the entry is lost, but never torn.
-  void WriteEntry(FlowIndex index, const FlowEntry& entry) {
-    FlowEntry& slot = GetSlot(&FlowBlock::entries, index);
-    const bool had_redirect = !slot.IsFree() && slot.HasRedirect();
-    header_->redirect_count += int{entry.HasRedirect()} - int{had_redirect};
-    FlowEntry free_entry = entry;
-    free_entry.id.protocol = kNoProtocol;
-    tunnel::StoreShared(slot.id.protocol, kNoProtocol);
+  void WriteEntry(FlowIndex index, FlowSlot& slot, const FlowEntry& entry, bool needs_check) const {
+    const bool had_redirect = !slot.entry.IsFree() && slot.entry.HasRedirect();
+    if (had_redirect != entry.HasRedirect()) {
+      __sync_fetch_and_add(&host_.flows.redirect_count, had_redirect ? -1 : 1);
+    }
+    tunnel::StoreShared(slot.revision, slot.revision + 1);
     tunnel::PreventReordering();
-    slot = free_entry;
-    tunnel::StoreShared(slot.id.protocol, entry.id.protocol);
-  }
-
-  // The entry at `index` is in use, and belongs to `share`.
-  void EraseEntry(FlowShare& share, FlowIndex index) {
-    if (FlowIndex* link = FindLink(GetEntry(index).id)) *link = GetNextIndex(index);
-    FreeEntry(index);
-    --header_->entry_count;
-    --share.entry_count;
-  }
-
-  // Recomputes all else from the entries, and erases those for which `should_keep(entry)` is false.
-  // Only for the agent's start.
-  void Rebuild(const auto& should_keep) {
-    if (header_->used_count == 0) return;
-    for (uint32_t index = 0; index < GetBucketCount(); ++index) buckets_[index] = kNoFlow;
-    header_->first_free_index = kNoFlow;
-    uint32_t entry_count = 0;
-    uint32_t redirect_count = 0;
-    for (FlowIndex index = header_->used_count; index != kNoFlow; --index) {
-      const FlowEntry& entry = GetEntry(index);
-      FlowIndex* link = entry.IsFree() ? nullptr : FindLink(entry.id);
-      if (link == nullptr || *link != kNoFlow || !should_keep(entry)) {
-        FreeEntry(index);
-        continue;
-      }
-      *link = index;
-      GetNextIndex(index) = kNoFlow;
-      GetCheckTime(index) = kCheckAtOnce;
-      ++entry_count;
-      redirect_count += entry.HasRedirect();
+    slot.entry = entry;
+    tunnel::StoreShared(slot.revision, slot.revision + 1);
+    if (!needs_check) return;
+    if (tunnel::CoarseTime* time = GetCheckTime(index)) {
+      tunnel::StoreShared(*time, FlowCheckTimes::kAtOnce);
     }
-    header_->entry_count = entry_count;
-    header_->redirect_count = redirect_count;
+  }
+
+  // `slot` is that of `cursor.index`.
+  void EraseEntry(FlowCursor& cursor, FlowSlot& slot) const {
+    FlowTableHeader& header = host_.flows;
+    FlowSlot* previous = GetSlot(cursor.previous_index);
+    if (previous != nullptr) previous->next_index = slot.next_index;
+    if (cursor.first_index == cursor.index) cursor.first_index = slot.next_index;
+    if (slot.entry.HasRedirect()) __sync_fetch_and_add(&header.redirect_count, -1);
+    slot.entry.id.protocol = kNoProtocol;
+    slot.revision += 2;
+    if (tunnel::CoarseTime* time = GetCheckTime(cursor.index)) *time = FlowCheckTimes::kNever;
+    if (auto* share = memory_.template GetEntry<FlowShare>(slot.share_index)) {
+      __sync_fetch_and_add(&share->entry_count, -1);
+    }
+    __sync_fetch_and_add(&header.entry_count, -1);
+    tunnel::RunBoundedLoop(UINT16_MAX,
+                           [header = &header, slot = &slot, cursor = &cursor](uint32_t) {
+                             const uint64_t list = tunnel::LoadShared(header->free_list);
+                             slot->next_index = static_cast<FlowIndex>(list);
+                             return !TryReplaceFreeList(*header, list, cursor->index);
+                           });
   }
 
  private:
-  static constexpr uint32_t kEntriesPerBucket = 8;
   // In a full table, a chain reaches it with a probability below 10^-30.
-  static constexpr int kMaxChainLength = 64;
+  static constexpr uint16_t kMaxChainLength = 64;
 
-  template <typename Value>
-  Value& GetSlot(std::array<Value, FlowBlock::kEntryCount> FlowBlock::*column,
-                 FlowIndex index) const {
-    return tunnel::GetElement(blocks_[(index - 1) / FlowBlock::kEntryCount].*column, index - 1);
-  }
-  FlowIndex& GetNextIndex(FlowIndex index) const {
-    return GetSlot(&FlowBlock::next_indexes, index);
-  }
-  uint32_t GetBucketCount() const { return capacity_ / kEntriesPerBucket; }
-
-  // Returns the link to the entry of `id`, or else the end of its chain, or null if that is full.
-  FlowIndex* FindLink(const FlowId& id) const {
-    const uint64_t prefix = MixBits(MixBits(header_->hash_seed ^ ToNumber(id.attachment.vm)) ^
-                                    id.attachment.move_counter);
-    const uint64_t hash = MixBits(MixBits(prefix ^ ToNumber(id.tuple)) + ToNumber(id.protocol));
-    FlowIndex* link = &buckets_[(hash >> 32) & (GetBucketCount() - 1)];
-    for (int length = 0; length < kMaxChainLength; ++length) {
-      if (*link == kNoFlow || GetEntry(*link).id == id) return link;
-      link = &GetNextIndex(*link);
-    }
-    return nullptr;
+  // The count of changes exposes an index that was taken and returned meanwhile.
+  static bool TryReplaceFreeList(FlowTableHeader& header, uint64_t list, FlowIndex first_index) {
+    return __sync_val_compare_and_swap(&header.free_list, list,
+                                       ((list >> 32) + 1) << 32 | first_index) == list;
   }
 
-  void FreeEntry(FlowIndex index) {
-    WriteEntry(index, {});
-    GetCheckTime(index) = kCheckNever;
-    GetNextIndex(index) = header_->first_free_index;
-    header_->first_free_index = index;
+  void TakeFreeIndex(FlowCursor& cursor) const {
+    tunnel::RunBoundedLoop(UINT16_MAX, [*this, cursor = &cursor](uint32_t) {
+      FlowTableHeader& header = host_.flows;
+      const uint64_t list = tunnel::LoadShared(header.free_list);
+      if (const FlowSlot* slot = GetSlot(static_cast<FlowIndex>(list))) {
+        if (!TryReplaceFreeList(header, list, tunnel::LoadShared(slot->next_index))) return true;
+        cursor->index = static_cast<FlowIndex>(list);
+        return false;
+      }
+      const uint32_t count = tunnel::LoadShared(header.used_count);
+      if (count == header.capacity) return false;
+      if (__sync_val_compare_and_swap(&header.used_count, count, count + 1) != count) return true;
+      cursor->index = count + 1;
+      return false;
+    });
   }
 
-  FlowTableHeader* header_;
-  FlowIndex* buckets_;
-  FlowBlock* blocks_;
-  uint32_t capacity_;
+  Memory& memory_;
+  HostEntry& host_;
 };
 
 }  // namespace shardnat::host
