@@ -71,8 +71,12 @@ class LocalDeployment final : public Deployment {
     fabric_.host_address = guest.address;
     fabric_.underlay = DescribeUnderlay(manifest, guest);
     fabric_.underlay.border_routes = &border_routes_.emplace(fabric_.underlay);
+    // Among many routers, few are preferred for all prefixes. The others have a detour for the
+    // rest.
+    const double min_prefix_fraction = manifest.IsPart() ? 0.5 : 1;
     if (!border.is_remote)
-      RETURN_IF_ERROR(border_routes_->FollowKernelRoutes(border.network_namespace));
+      RETURN_IF_ERROR(
+          border_routes_->FollowKernelRoutes(border.network_namespace, min_prefix_fraction));
     public_peers_ = {border.name, guest.name};
     for (const cluster::Machine& other : manifest.GetMachines(MachineKind::kGuest)) {
       if (other.is_remote) public_peers_.push_back(other.name);

@@ -5,7 +5,7 @@
 
 #include <algorithm>
 #include <bit>
-#include <optional>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/status.h"
@@ -41,14 +41,15 @@ uint64_t ParseRouterMask(Bytes attributes, std::span<const RouterPort> routers) 
 
 }  // namespace
 
-absl::Status BorderRoutes::FollowKernelRoutes(const std::string& border_namespace) {
+absl::Status BorderRoutes::FollowKernelRoutes(const std::string& border_namespace,
+                                              double min_prefix_fraction) {
   return os::RunInNetworkNamespace(border_namespace, [&] {
     ASSIGN_OR_RETURN(io::NetlinkSocket netlink, io::NetlinkSocket::Open());
-    thread_ =
-        std::jthread([this, netlink = std::move(netlink)](const std::stop_token& stop) mutable {
-          for (; !stop.stop_requested(); std::this_thread::sleep_for(kPollInterval))
-            SetRouterMask(ReadRouterMask(netlink));
-        });
+    thread_ = std::jthread([this, min_prefix_fraction,
+                            netlink = std::move(netlink)](const std::stop_token& stop) mutable {
+      for (; !stop.stop_requested(); std::this_thread::sleep_for(kPollInterval))
+        SetRouterMask(ReadRouterMask(netlink, min_prefix_fraction));
+    });
     return absl::OkStatus();
   });
 }
@@ -60,18 +61,25 @@ const RouterPort* BorderRoutes::SelectRouter(uint32_t flow_hash) const {
   return &underlay_.routers[std::countr_zero(mask)];
 }
 
-uint64_t BorderRoutes::ReadRouterMask(io::NetlinkSocket& netlink) const {
-  std::optional<uint64_t> mask;
+uint64_t BorderRoutes::ReadRouterMask(io::NetlinkSocket& netlink,
+                                      double min_prefix_fraction) const {
+  std::vector<uint64_t> route_masks;
   netlink.BeginRequest(RTM_GETROUTE, NLM_F_DUMP, rtmsg{.rtm_family = AF_INET});
   const absl::Status status =
       netlink.SendRequest("cannot list the routes", [&](const nlmsghdr& reply) {
         const Bytes payload(static_cast<const uint8_t*>(mnl_nlmsg_get_payload(&reply)),
                             mnl_nlmsg_get_payload_len(&reply));
         if (LoadUnaligned<rtmsg>(payload.data()).rtm_protocol != RTPROT_BIRD) return;
-        mask = mask.value_or(UINT64_MAX) &
-               ParseRouterMask(payload.subspan(sizeof(rtmsg)), underlay_.routers);
+        route_masks.push_back(ParseRouterMask(payload.subspan(sizeof(rtmsg)), underlay_.routers));
       });
-  return status.ok() ? mask.value_or(0) : 0;
+  uint64_t mask = 0;
+  for (size_t router = 0; status.ok() && router < underlay_.routers.size(); ++router) {
+    const uint64_t bit = uint64_t{1} << router;
+    const double count =
+        std::ranges::count_if(route_masks, [bit](uint64_t route) { return (route & bit) != 0; });
+    if (count > 0 && count >= min_prefix_fraction * route_masks.size()) mask |= bit;
+  }
+  return mask;
 }
 
 }  // namespace shardnat::load

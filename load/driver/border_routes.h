@@ -15,17 +15,18 @@ class BorderRoutes {
   // `underlay` must outlive this object.
   explicit BorderRoutes(const LocalUnderlay& underlay) : underlay_(underlay) {}
 
-  // Starts to poll the routes of the border router's namespace.
-  absl::Status FollowKernelRoutes(const std::string& border_namespace);
+  // Starts to poll the routes of the border router's namespace. A router is then selected if it is
+  // a next hop of at least `min_prefix_fraction` of the prefixes.
+  absl::Status FollowKernelRoutes(const std::string& border_namespace, double min_prefix_fraction);
   // Bit N stands for LocalUnderlay::routers[N]. A part without the border router sets the mask.
   uint64_t GetRouterMask() const { return router_mask_.load(std::memory_order_relaxed); }
   void SetRouterMask(uint64_t mask) { router_mask_.store(mask, std::memory_order_relaxed); }
 
-  // Returns one of the routers that are next hops of every prefix, or null if there is none.
+  // Returns one of the routers in the mask, or null if there is none.
   const RouterPort* SelectRouter(uint32_t flow_hash) const;
 
  private:
-  uint64_t ReadRouterMask(io::NetlinkSocket& netlink) const;
+  uint64_t ReadRouterMask(io::NetlinkSocket& netlink, double min_prefix_fraction) const;
 
   const LocalUnderlay& underlay_;
   std::atomic<uint64_t> router_mask_ = 0;
