@@ -85,6 +85,46 @@ TEST_F(BusyShardsTest, LossOfAShardStallsItsFlowsForTenMillisecondsAtMost) {
   EXPECT_LE(max_delay, 10ms) << ToMilliseconds(max_delay);
 }
 
+// Echoes then take 8 to 20 ms, so half of them are later than the mean by more than a probe
+// interval.
+TEST(HostProbeTest, JitterDoesNotMakeAHostProbeEveryRouterContinuously) {
+  Simulation simulation({.router_count = 16, .host_count = 1});
+  const Flow& flow = simulation.ConnectFlow({simulation.GetVm()});
+  simulation.network().ImpairMessages({.from = {kAllHosts}, .to = {kAllRouters}, .both_ways = true},
+                                      {.delay = 4ms, .jitter = 6ms});
+  const auto count_probes_per_second = [&](bool sends_packets) {
+    constexpr int kSecondCount = 5;
+    return CountDatagrams(simulation, {.from = {kAllHosts}, .filter = IsProbe},
+                          [&] {
+                            for (int step = 0; step < kSecondCount * 200; ++step) {
+                              if (sends_packets) simulation.traffic().SendPacket(flow, Side::kVm);
+                              simulation.RunFor(5ms);
+                            }
+                          }) /
+           kSecondCount;
+  };
+  count_probes_per_second(/*sends_packets=*/true);
+  // Without jitter, these are 32 and 70.
+  EXPECT_LT(count_probes_per_second(/*sends_packets=*/false), 64);
+  EXPECT_LT(count_probes_per_second(/*sends_packets=*/true), 140);
+}
+
+TEST(RouterShareTest, OneSlowRouteOfManyDoesNotMoveTheHostsToOneRouter) {
+  Simulation simulation({.shard_count = 16, .bucket_count = 1009});
+  const Flow& flow =
+      simulation.ConnectFlow(simulation.PlaceOnSlice({simulation.GetVm()}, SliceId{0}));
+  simulation.network().ImpairMessages(
+      {.from = {Node::Router(0)}, .to = {Node::Shard(0), Node::Shard(1)}}, {.delay = 55ms});
+  simulation.RunFor(3s);
+  const auto has_packet = [](const Message& message) {
+    return ContainsFrame(message.datagram, FrameType::kOutbound);
+  };
+  EXPECT_EQ(CountDatagrams(simulation,
+                           {.from = {Node::Host(0)}, .to = {Node::Router(0)}, .filter = has_packet},
+                           [&] { EXPECT_TRUE(simulation.ProbeFlow(flow, Side::kVm, 5ms)); }),
+            1);
+}
+
 bool IsReferralMessage(const Message& message) {
   return std::ranges::any_of(ParseFrames(message.datagram), [](const Frame& frame) {
     return frame.type == FrameType::kSliceMessage &&

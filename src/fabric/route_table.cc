@@ -205,15 +205,15 @@ bool RouteTable::IsBetterThanDegradedRoutes(const tunnel::NextHopState& router) 
 
 Route RouteTable::SelectDetour() const {
   Route detour;
-  std::pair best_rank(tunnel::NextHopState().GetRank(), uint64_t{0});
+  std::pair best_rank(tunnel::NextHopState().GetDetourRank(), uint64_t{0});
   for (const auto& [index, next_hop] : next_hops_.GetNextHops()) {
     tunnel::NextHopState state = next_hops_.GetState(index);
     if (!next_hop.identity.is_router || state.route_count == 0) continue;
     if (IsBetterThanDegradedRoutes(state)) state.health = PathHealth::kHealthy;
     const Endpoint endpoint = next_hop.identity.endpoint;
     // The hash makes different routers choose different peers.
-    const std::pair rank(state.GetRank(), MixBits(uint64_t{endpoint.address.value} << 16 |
-                                                  ToNumber(tables_.router->settings.path)));
+    const std::pair rank(state.GetDetourRank(), MixBits(uint64_t{endpoint.address.value} << 16 |
+                                                        ToNumber(tables_.router->settings.path)));
     if (rank < best_rank) continue;
     best_rank = rank;
     detour = Route{endpoint.address, endpoint.port, index, state.health};

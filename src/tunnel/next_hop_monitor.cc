@@ -69,6 +69,9 @@ void NextHopMonitor::HandleEcho(Time now, NextHopId id, const Probe& echo) {
     if (advance > 1 && next_hop.has_failed) next_hop.missing_echo_count = settings_.miss_count;
     next_hop.is_up = --next_hop.missing_echo_count == 0;
   }
+  next_hop.round_trip_deviation +=
+      (std::chrono::abs(now - probe_time - next_hop.round_trip) - next_hop.round_trip_deviation) /
+      8;
   next_hop.round_trip += (now - probe_time - next_hop.round_trip) / 8;
   next_hop.quality.RecordEcho(now, now - probe_time, advance);
   next_hop.echoed_state = {echo.impairment != 0 ? PathHealth::kDegraded : PathHealth::kHealthy,
@@ -203,7 +206,8 @@ bool NextHopMonitor::DetectFailures(Time now) {
         next_hop.missing_echo_count = settings_.miss_count;
       } else {
         // While nobody answers, more probes would prove nothing.
-        needs_witnesses |= has_any_echoed || !next_hop.quality.IsLate(now);
+        needs_witnesses |= (has_any_echoed || !next_hop.quality.IsLate(now)) &&
+                           DeservesWitnesses(now, id, next_hop);
       }
     }
     ReportState(now, id, next_hop);
@@ -289,6 +293,16 @@ bool NextHopMonitor::IsOvertaken(const NextHop& next_hop) const {
 
 bool NextHopMonitor::IsOverdue(Time now, const NextHop& next_hop) {
   return GetUnansweredProbeTime(next_hop) < now - next_hop.round_trip;
+}
+
+bool NextHopMonitor::DeservesWitnesses(Time now, NextHopId id, const NextHop& next_hop) const {
+  // With the shortest rounds, witnesses add nothing to the rate of probes under load.
+  if (settings_.min_round_duration <= settings_.probe_interval) return true;
+  constexpr Duration kMaxAllowance = PathQuality::kMaxRoundTrip / 2;
+  const Duration allowance = HasUnconfirmedDatagrams(id, next_hop)
+                                 ? std::min(4 * next_hop.round_trip_deviation, kMaxAllowance)
+                                 : kMaxAllowance;
+  return GetUnansweredProbeTime(next_hop) < now - next_hop.round_trip - allowance;
 }
 
 bool NextHopMonitor::HasUnconfirmedDatagrams(NextHopId id, const NextHop& next_hop) const {

@@ -19,8 +19,20 @@ namespace shardnat::tunnel {
 struct NextHopState {
   bool IsUp() const { return health != PathHealth::kDown; }
   // Orders routers. A slow path is better than a router that lacks a route.
-  auto GetRank() const {
+  auto GetDetourRank() const {
     return std::tuple(IsUp(), route_count, health, !has_both_faults, !AreMostRoutesUnhealthy());
+  }
+  // For hosts, which leave a few unhealthy routes to the router's detour. Among many shards most
+  // routers have some, and all hosts would select the one that has none.
+  auto GetRank() const {
+    constexpr int kMinRoutesPerIgnoredRoute = 8;
+    NextHopState state = *this;
+    if (IsUp() && !has_both_faults && unhealthy_route_count > 0 &&
+        unhealthy_route_count < Probe::kMaxUnhealthyRouteCount &&
+        unhealthy_route_count * kMinRoutesPerIgnoredRoute < route_count) {
+      state.health = PathHealth::kHealthy;
+    }
+    return state.GetDetourRank();
   }
   // A rank by the exact count would make all senders select one router.
   bool AreMostRoutesUnhealthy() const {
@@ -143,6 +155,7 @@ class NextHopMonitor {
     // Consecutive, up to the round before `current_round`. The first is unconfirmed or unanswered.
     std::deque<EndedRound> rounds;
     Duration round_trip{};
+    Duration round_trip_deviation{};
     StallHistory stalls;
     int late_tick_count = 0;            // Like `miss_count`, but without an allowance for `stalls`.
     Time duplicate_time = Time::min();  // When an echo last counted more datagrams than were sent.
@@ -175,6 +188,9 @@ class NextHopMonitor {
   // one.
   bool IsOvertaken(const NextHop& next_hop) const;
   static bool IsOverdue(Time now, const NextHop& next_hop);
+  // Whether an overdue next hop is late enough to probe all others. Some of their echoes are late
+  // too, and must rarely be that late, or the probes would sustain themselves.
+  bool DeservesWitnesses(Time now, NextHopId id, const NextHop& next_hop) const;
   bool HasUnconfirmedDatagrams(NextHopId id, const NextHop& next_hop) const;
 
   const Settings settings_;
