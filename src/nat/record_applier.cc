@@ -42,6 +42,7 @@ void RecordApplier::PrefetchRecords(std::span<const Bytes> records) const {
       table_.PrefetchSession(entry.binding.id);
       table_.PrefetchFlow(entry.binding.flow);
       table_.PrefetchEndpoint(endpoint);
+      table_.PrefetchVm(entry.binding.vm);
       if (ports.Contains(endpoint)) table_.ports().PrefetchState(ports.ToIndex(endpoint));
     } else if constexpr (std::is_same_v<Entry, UpdateRecord>) {
       table_.PrefetchSession(entry.id);
@@ -114,7 +115,9 @@ absl::Status RecordApplier::ApplyEntry(Time now, const CreateRecord& record) {
 absl::Status RecordApplier::ApplyEntry(Time now, const SessionRecord& record) {
   // It exists if both the log and the snapshot had it, or if the owner repeats it as unconfirmed.
   ASSIGN_OR_RETURN(Session* const existing, FindByBinding(record.binding));
-  if (existing == nullptr) RETURN_IF_ERROR(AddSession(now, {record.binding}).status());
+  if (existing == nullptr) {
+    RETURN_IF_ERROR(AddSession(now, {record.binding, record.progress.connection_number}).status());
+  }
   Session& session = *table_.GetSession(record.binding.id);
   if (existing == nullptr || session.status == SessionStatus::kUnconfirmed) {
     session.status = SessionStatus::kLive;
