@@ -209,7 +209,7 @@ TEST(CloseNoticeTest, DeleteLeavesWithTheNextCreateOfAnySliceOrWithinTheDeferral
     OwnershipScenario sim({.slices_per_shard = 2});
     sim.traffic().ResetFlow(sim.ConnectFlow(sim.MakeFlowSpec()), Side::kVm);
     const FlowSpec other_slice = sim.PlaceOnSlice({sim.GetVm()}, SliceId{1});
-    const auto get_count = [&](std::string name) {
+    const auto get_count = [&](const std::string& name) {
       return sim.cluster().GetCounter(kShardA, name);
     };
     ASSERT_TRUE(sim.RunUntil([&] { return get_count("shard.session_ended_by_host") == 1; },

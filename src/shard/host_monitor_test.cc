@@ -146,7 +146,8 @@ TEST_F(HostMonitorTest, EchoesThatSaturatedWorkerLosesKeepNoPathLossy) {
 TEST_F(HostMonitorTest, PathThatHasRecoveredSinceItsLastLossStartsNoRelay) {
   int direct_count = 0;
   is_answered_ = [&](uint32_t, VmId, Relay relay) {
-    return relay || ++direct_count > 7 || direct_count % 2 == 0;
+    if (!relay) ++direct_count;
+    return relay || direct_count > 7 || direct_count % 2 == 0;
   };
   for (int index = 0; index < 20; ++index) {
     RunFor(100ms, {MakeAttachment(0)});
