@@ -151,6 +151,21 @@ groups:
         annotations:
           summary: "{{ $labels.node }} cannot link to a peer ({{ $labels.state }})."
 
+      - alert: ShardnatUsageUnprotected
+        expr: min by (node) (shardnat_shard_usage_protected) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} has usage without a second copy."
+
+      # A failure makes a host send copies once, of less than a second of its traffic.
+      - alert: ShardnatHostSendsCopies
+        expr: sum by (host) (rate(shardnat_shard_copied_bytes_total[5m])) > 10000
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The host {{ $labels.host }} keeps sending copies, which are not billed."
+
       - alert: ShardnatFlowLogIncomplete
         expr: sum by (node) (rate(shardnat_events_total{event="flow_log_records_lost"}[5m])) > 0
         labels: {severity: warning}

@@ -184,6 +184,29 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: shardnat_shard_usage_protected{node="shard-0"}
+        values: 1x9 0x20
+      - series: shardnat_shard_copied_bytes_total{node="shard-0",host="10.1.0.45"}
+        values: 0+6000000x30
+      - series: shardnat_shard_copied_bytes_total{node="shard-0",host="10.1.0.46"}
+        values: 0x9 900000000x20
+    alert_rule_test:
+      - {alertname: ShardnatUsageUnprotected, eval_time: 12m, exp_alerts: []}
+      - alertname: ShardnatUsageUnprotected
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: warning, node: shard-0}
+            exp_annotations:
+              summary: shard-0 has usage without a second copy.
+      - alertname: ShardnatHostSendsCopies
+        eval_time: 26m
+        exp_alerts:
+          - exp_labels: {severity: warning, host: 10.1.0.45}
+            exp_annotations:
+              summary: The host 10.1.0.45 keeps sending copies, which are not billed.
+
+  - interval: 1m
+    input_series:
       - series: shardnat_events_total{node="shard-0",event="flow_log_records_lost"}
         values: 0x9 9+9x20
     alert_rule_test:

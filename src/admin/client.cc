@@ -11,14 +11,18 @@
 namespace shardnat::admin {
 namespace {
 
-constexpr size_t kMaxResponseSize = 64 << 20;
 constexpr long kHttpOk = 200;
 constexpr const char* kTlsMismatchPayload = "shardnat/tls_mismatch";
 
+struct ResponseBuffer {
+  size_t max_size = 0;
+  std::string text;
+};
+
 size_t AppendResponse(char* data, size_t /*item_size*/, size_t byte_count, void* context) {
-  auto& response = *static_cast<std::string*>(context);
-  if (response.size() + byte_count > kMaxResponseSize) return 0;
-  response.append(data, byte_count);
+  auto& response = *static_cast<ResponseBuffer*>(context);
+  if (response.text.size() + byte_count > response.max_size) return 0;
+  response.text.append(data, byte_count);
   return byte_count;
 }
 
@@ -111,7 +115,7 @@ absl::StatusOr<nlohmann::json> SendRequest(const Address& address, const Credent
     curl_easy_setopt(curl, CURLOPT_COPYPOSTFIELDS, FormatJson(request.body).c_str());
     if (request.is_put) curl_easy_setopt(curl, CURLOPT_CUSTOMREQUEST, "PUT");
   }
-  std::string response;
+  ResponseBuffer response{request.max_response_size};
   curl_easy_setopt(curl, CURLOPT_WRITEFUNCTION, AppendResponse);
   curl_easy_setopt(curl, CURLOPT_WRITEDATA, &response);
 
@@ -121,7 +125,7 @@ absl::StatusOr<nlohmann::json> SendRequest(const Address& address, const Credent
   if (code != CURLE_OK) return MakeTransportError(code, request.timeout, is_plain_tcp);
   long http_status = 0;
   curl_easy_getinfo(curl, CURLINFO_RESPONSE_CODE, &http_status);
-  return ParseResponse(http_status, response);
+  return ParseResponse(http_status, response.text);
 }
 
 }  // namespace shardnat::admin

@@ -21,6 +21,7 @@ struct Request {
   Duration timeout = 5s;
   bool is_put = false;  // Sends `body` with PUT instead.
   SharedConnection* connection = nullptr;
+  size_t max_response_size = 64 << 20;
 };
 
 struct Credentials {

@@ -74,7 +74,8 @@ json DescribeOperation(const Route& route, json& components) {
                                        {"schema", DescribeType(field, components)}});
   }
   if (route.body != nullptr) {
-    operation["requestBody"] = DescribeContent("The whole new state.", *route.body, components);
+    operation["requestBody"] = DescribeContent(
+        route.method == "PUT" ? "The whole new state." : "What to add.", *route.body, components);
     operation["requestBody"]["required"] = true;
   }
   json& responses = operation["responses"];

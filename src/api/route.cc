@@ -43,8 +43,8 @@ const std::vector<Route>& ListRoutes() {
   // Never destroyed, because a handler may still run when the process exits.
   static const auto* const routes = [] {
     auto* all = new std::vector<Route>();
-    for (const auto list :
-         {ListVmRoutes, ListHostRoutes, ListTenantRoutes, ListAddressRoutes, ListSessionRoutes}) {
+    for (const auto list : {ListVmRoutes, ListHostRoutes, ListTenantRoutes, ListAddressRoutes,
+                            ListSessionRoutes, ListUsageRoutes, ListPolicyRoutes}) {
       std::ranges::move(list(), std::back_inserter(*all));
     }
     return all;

@@ -93,6 +93,8 @@ std::vector<Route> ListHostRoutes();
 std::vector<Route> ListTenantRoutes();
 std::vector<Route> ListAddressRoutes();
 std::vector<Route> ListSessionRoutes();
+std::vector<Route> ListUsageRoutes();
+std::vector<Route> ListPolicyRoutes();
 
 const std::vector<Route>& ListRoutes();
 

@@ -3,6 +3,8 @@
 #include "api/backend.h"
 #include "api/paging.h"
 #include "operations/address_list.h"
+#include "operations/session_deletion.h"
+#include "operations/session_history.h"
 #include "operations/session_pages.h"
 #include "operations/whois.h"
 
@@ -17,11 +19,43 @@ json SelectFields(const Schema& schema, const json& object) {
   return result;
 }
 
-absl::StatusOr<Reply> HandleListSessions(const Schema& session_schema, const Call& call) {
-  slice::SessionFilter filter{.tenant = call.Find<TenantId>("tenant")};
+absl::StatusOr<slice::SessionFilter> ParseSessionFilter(const Call& call) {
+  slice::SessionFilter filter{.tenant = call.Find<TenantId>("tenant"),
+                              .remote_port = call.Find<uint16_t>("remote_port")};
   RETURN_IF_ERROR(call.Parse("inside_address", ParseIpv4Address, filter.inside_address));
   RETURN_IF_ERROR(call.Parse("remote_address", ParseIpv4Address, filter.remote_address));
   RETURN_IF_ERROR(call.Parse("public", ParseEndpoint, filter.public_endpoint));
+  return filter;
+}
+
+absl::StatusOr<Reply> HandleDeleteSessions(const Call& call) {
+  ASSIGN_OR_RETURN(const slice::SessionFilter filter, ParseSessionFilter(call));
+  ASSIGN_OR_RETURN(const uint64_t count, DeleteSessions(call.backend.GetClient(), filter));
+  return Reply{{{"deleted_count", count}}};
+}
+
+absl::StatusOr<Reply> HandleListHistory(const Call& call) {
+  flowlog::HistoryFilter filter{.tenant = call.Find<TenantId>("tenant")};
+  flowlog::HistoryCursor cursor;
+  RETURN_IF_ERROR(call.Parse("inside_address", ParseIpv4Address, filter.inside_address));
+  RETURN_IF_ERROR(call.Parse("remote_address", ParseIpv4Address, filter.remote_address));
+  RETURN_IF_ERROR(call.Parse("public_address", ParseIpv4Address, filter.public_address));
+  RETURN_IF_ERROR(call.Parse("from", operations::ParseFirstMoment, cursor.end_time));
+  RETURN_IF_ERROR(call.Parse("to", operations::ParseLastMoment, filter.latest_start_time));
+  if (!call.Parse("cursor", operations::ParseHistoryCursor, cursor).ok()) return MakeCursorError();
+  ASSIGN_OR_RETURN(const operations::SessionHistoryPage page,
+                   FetchHistoryPage(call.backend.GetClient(), filter, cursor, GetPageSize(call)));
+  RETURN_IF_ERROR(page.completeness);
+  json sessions = json::array();
+  for (const flowlog::BindingRecord& session : page.sessions)
+    sessions.push_back(operations::DescribeEndedSession(session));
+  return Reply{
+      {{"sessions", std::move(sessions)},
+       {"next_cursor", page.next_cursor ? json(operations::ToString(*page.next_cursor)) : json()}}};
+}
+
+absl::StatusOr<Reply> HandleListSessions(const Schema& session_schema, const Call& call) {
+  ASSIGN_OR_RETURN(const slice::SessionFilter filter, ParseSessionFilter(call));
   operations::SessionCursor cursor;
   if (!call.Parse("cursor", operations::ParseSessionCursor, cursor).ok()) return MakeCursorError();
   ASSIGN_OR_RETURN(
@@ -68,6 +102,28 @@ std::vector<Route> ListSessionRoutes() {
   static const Schema kPage = MakePageSchema("sessions", kSession);
   const Field subject = {"public", Type::kString,
                          "The public ADDRESS:PORT, or a dedicated ADDRESS."};
+  static const Schema kEndedSession = {
+      "EndedSession",
+      {MakeTenantField("tenant", "The tenant's number."),
+       {"vm", Type::kInteger, "The VM's number."},
+       {"protocol", Type::kString, "tcp, udp or icmp."},
+       {"inside", Type::kString, "The VM's ADDRESS:PORT."},
+       {"remote", Type::kString, "The server's ADDRESS:PORT, if it was logged.", kOptional},
+       public_endpoint,
+       {"start_time", Type::kString, "RFC 3339."},
+       {"end_time", Type::kString, "RFC 3339."},
+       {"end_reason", Type::kString,
+        "closed, idle_timeout, vm_unreachable, vm_detached, deleted, abandoned or unknown."}}};
+  static const Schema kHistoryPage = MakePageSchema("sessions", kEndedSession);
+  static const Schema kDeletion = {
+      "SessionDeletion",
+      {{"deleted_count", Type::kInteger, "The sessions that this call has ended."}}};
+  const Field inside_address = {"inside_address", Type::kString, "Only from this address.",
+                                kOptional};
+  const Field remote_address = {"remote_address", Type::kString, "Only to this address.",
+                                kOptional};
+  const Field remote_port = {"remote_port", Type::kInteger, "Only to this port.", kOptional, 1,
+                             UINT16_MAX};
   static const Schema kBinding = {
       "Binding",
       {subject,
@@ -90,11 +146,37 @@ std::vector<Route> ListSessionRoutes() {
        .allows_tenants = true,
        .parameters = AddPagingParameters(
            {MakeTenantFilter(),
-            {"inside_address", Type::kString, "Only from this address.", kOptional},
-            {"remote_address", Type::kString, "Only to this address.", kOptional},
+            inside_address,
+            remote_address,
+            remote_port,
             {"public", Type::kString, "Only the one with this public ADDRESS:PORT.", kOptional}}),
        .response = &kPage,
        .handle = std::bind_front(HandleListSessions, std::cref(kSession))},
+      {.method = "DELETE",
+       .path = "/v1/sessions",
+       .name = "deleteSessions",
+       .summary = "End a tenant's sessions",
+       .scope = "sessions:write",
+       .parameters = {MakeTenantField("tenant", "The tenant's number."), inside_address,
+                      remote_address, remote_port},
+       .response = &kDeletion,
+       .handle = HandleDeleteSessions},
+      {.method = "GET",
+       .path = "/v1/sessions/history",
+       .name = "listEndedSessions",
+       .summary = "List ended sessions by their end; a page can be short or empty before the last",
+       .scope = "sessions:read",
+       .allows_tenants = true,
+       .parameters = AddPagingParameters(
+           {MakeTenantFilter(),
+            inside_address,
+            remote_address,
+            {"public_address", Type::kString, "Only on this public address.", kOptional},
+            {"from", Type::kString,
+             "Only those that ended at or after this time: RFC 3339 or Unix seconds.", kOptional},
+            {"to", Type::kString, "Only those that started by this time.", kOptional}}),
+       .response = &kHistoryPage,
+       .handle = HandleListHistory},
       {.method = "GET",
        .path = "/v1/whois",
        .name = "getBinding",

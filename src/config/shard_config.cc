@@ -46,6 +46,14 @@ flowlog::Settings ReadFlowLogSettings(TomlReader& reader) {
   return settings;
 }
 
+usage::Settings ReadUsageSettings(TomlReader& reader, const flowlog::Settings& flow_log) {
+  usage::Settings settings;
+  if (!flow_log.directory.empty()) settings.directory = flow_log.directory / "usage";
+  reader.Read("usage.directory", settings.directory);
+  reader.Read("usage.retention_days", settings.retention_days, MakeNumberParser<uint16_t>(2, 4000));
+  return settings;
+}
+
 void ReadFabricSettings(TomlReader& reader, ShardConfig& config) {
   constexpr uint8_t kMaxUnreservedTable = 252;
   shard::ShardConfig& core = config.core;
@@ -118,6 +126,7 @@ absl::StatusOr<ShardConfig> LoadShardConfig(const Source& source) {
   config.uplink = ReadUplinkSettings(reader);
   config.etcd = ReadEtcdSettings(reader);
   config.flow_log = ReadFlowLogSettings(reader);
+  config.usage = ReadUsageSettings(reader, config.flow_log);
   core.cluster_keys = ReadKeys(reader);
   RETURN_IF_ERROR(reader.Finish());
   if (config.node.listen.address == Ipv4Address() || config.node.listen.port == 0) {

@@ -8,6 +8,7 @@
 #include "fastpath/table_set.h"
 #include "flowlog/settings.h"
 #include "shard/shard_config.h"
+#include "usage/settings.h"
 
 namespace shardnat::config {
 
@@ -21,6 +22,7 @@ struct ShardConfig {
   std::string failure_domain;
   etcd::ClientConfig etcd;
   flowlog::Settings flow_log;
+  usage::Settings usage;
 };
 
 // Reads and validates the configuration and the key file. Has no side effects.

@@ -132,6 +132,7 @@ absl::StatusOr<Warnings> CheckMachine(const ShardConfig& config) {
     if (!path.empty()) RETURN_IF_ERROR(AddKey(key, os::ReadFile(path).status()));
   }
   RETURN_IF_ERROR(CheckDirectory("flow_log.directory", config.flow_log.directory));
+  RETURN_IF_ERROR(CheckDirectory("usage.directory", config.usage.directory));
   return CheckXdp(config.node, config.uplink);
 }
 

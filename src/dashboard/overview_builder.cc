@@ -75,6 +75,7 @@ json OverviewBuilder::AddSample(const Sample& sample) {
                    {"hosts", CountReadyNodes(status.hosts)},
                    {"traffic", traffic_.AddSample(sample)},
                    {"tenants", tenants_.AddSample(sample)},
+                   {"busiest_tenants", RankTenantTraffic(status)},
                    {"failovers", failovers_.AddSample(sample)},
                    {"handoffs", handoffs_.AddSample(sample)}});
   return overview;

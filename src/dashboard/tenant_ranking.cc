@@ -77,4 +77,27 @@ json TenantRanking::AddSample(const Sample& sample) {
   return {{"rows", std::move(rows)}, {"unlisted_refused_count", unlisted_count}};
 }
 
+json RankTenantTraffic(const operations::ClusterStatus& status) {
+  std::map<TenantId, std::pair<double, double>> rates;
+  for (const operations::ShardStatus& shard : status.shards) {
+    for (const json& tenant : shard.node.GetField<std::vector<json>>("busiest_tenants")) {
+      auto& [outbound_rate, inbound_rate] = rates[tenant.at("id").get<TenantId>()];
+      outbound_rate += tenant.at("outbound_bytes_per_s").get<double>();
+      inbound_rate += tenant.at("inbound_bytes_per_s").get<double>();
+    }
+  }
+  std::vector<std::pair<TenantId, std::pair<double, double>>> ranking(rates.begin(), rates.end());
+  std::ranges::stable_sort(ranking, std::greater(), [](const auto& entry) {
+    return entry.second.first + entry.second.second;
+  });
+  ranking.resize(std::min(ranking.size(), TenantRanking::kMaxRowCount));
+  json rows = json::array();
+  for (const auto& [tenant, rate] : ranking) {
+    rows.push_back({{"id", tenant},
+                    {"outbound_bytes_per_s", rate.first},
+                    {"inbound_bytes_per_s", rate.second}});
+  }
+  return rows;
+}
+
 }  // namespace shardnat::dashboard

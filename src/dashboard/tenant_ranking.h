@@ -35,4 +35,8 @@ class TenantRanking {
   std::map<std::string, std::map<TenantId, CounterMap>> last_reports_;  // By shard.
 };
 
+// The tenants with the most bytes in the last seconds. Each shard reports only its busiest, so the
+// rates are lower bounds.
+nlohmann::json RankTenantTraffic(const operations::ClusterStatus& status);
+
 }  // namespace shardnat::dashboard

@@ -72,6 +72,12 @@ absl::StatusOr<Attribution> FlowLog::FindAttribution(Endpoint public_endpoint, W
   return flowlog::FindAttribution(settings_.directory, public_endpoint, period, lease);
 }
 
+absl::StatusOr<HistoryScan> FlowLog::ScanHistory(const HistoryFilter& filter,
+                                                 const HistoryCursor& cursor, size_t limit) const {
+  if (settings_.directory.empty()) return MakeFailedPrecondition("flow_log.directory is not set");
+  return flowlog::ScanHistory(settings_.directory, filter, cursor, limit);
+}
+
 void FlowLog::RunThread(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "flow-log");
   while (true) {

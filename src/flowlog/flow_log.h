@@ -10,6 +10,7 @@
 #include "base/counters.h"
 #include "base/node_core.h"
 #include "flowlog/event_queue.h"
+#include "flowlog/history.h"
 #include "flowlog/ipfix_encoder.h"
 #include "flowlog/log_directory.h"
 #include "flowlog/settings.h"
@@ -41,12 +42,15 @@ class FlowLog {
   // The sink for one worker's thread. Null if both the directory and IPFIX are disabled.
   nat::FlowEventSink* GetSink(int worker_index);
 
-  // These two are thread-safe.
+  // These three are thread-safe.
   FlowLogStatus GetStatus() const;
   // Blocks on the disk, so a worker must not call it. The log trails the workers by up to
   // kMaxLogDelay.
   absl::StatusOr<Attribution> FindAttribution(Endpoint public_endpoint, WallTimeRange period,
                                               Duration lease) const;
+  // Likewise.
+  absl::StatusOr<HistoryScan> ScanHistory(const HistoryFilter& filter, const HistoryCursor& cursor,
+                                          size_t limit) const;
 
   // With the default lease, a buddy's nat::Coverage::confirmed_time is about 1.1 s old.
   static constexpr Duration kMaxLogDelay = nat::kCoverageReportInterval + 1500ms;

@@ -26,7 +26,8 @@ WallTime GetSearchEnd(const HistoryFilter& filter, WallTime last_match_time) {
 void AddIfMatch(const HistoryFilter& filter, WallTime start_time, const BindingRecord& record,
                 HistoryScan& scan) {
   const packet::FlowKey& flow = record.flow;
-  if (record.time < start_time || record.start_time > filter.latest_start_time ||
+  if (record.time < start_time ||
+      record.start_time - kMaxStartTimeError > filter.latest_start_time ||
       filter.inside_address.value_or(flow.inside.address) != flow.inside.address ||
       filter.public_address.value_or(record.public_endpoint.address) !=
           record.public_endpoint.address) {

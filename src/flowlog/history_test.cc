@@ -92,7 +92,7 @@ TEST_F(HistoryTest, EveryPageSizeListsEachMatchingSessionOnce) {
     std::vector<BindingRecord> expected = all;
     std::erase_if(expected, [&](const BindingRecord& record) {
       return ToNumber(record.vm) % 6 != 1 || record.time < kHistoryStart + 10s ||
-             record.start_time > filter.latest_start_time;
+             record.start_time > filter.latest_start_time + kMaxStartTimeError;
     });
     EXPECT_TRUE(ListHistory(filter, kHistoryStart + 10s, limit) == expected);
   }

@@ -12,6 +12,8 @@ using EventKind = nat::FlowEvent::Kind;
 // An existing binding has a record within this time, which allows for the duration of a report.
 inline constexpr auto kMaxRecordInterval =
     std::chrono::ceil<std::chrono::seconds>(nat::kActiveReportInterval + 15min);
+// Only the start time in a kCreated record is exact. The others come from a rounded age.
+inline constexpr auto kMaxStartTimeError = 1s;
 
 // A stored nat::FlowEvent.
 struct BindingRecord {

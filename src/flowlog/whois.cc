@@ -14,8 +14,6 @@ using Verdict = Attribution::Verdict;
 
 // A replica that was synchronized at some time has written a coverage record within this time.
 constexpr auto kLookAhead = 60s;
-// Only the start time in a kCreated record is exact. The others come from a rounded age.
-constexpr auto kMaxStartTimeError = 1s;
 
 // The records that bear on one query.
 struct Evidence {

@@ -1,2 +1,3 @@
 shardnat_add_library(operations DEPENDS shardnat::admin shardnat::config shardnat::etcd
-                     shardnat::flowlog shardnat::slice shardnat::store shardnat::wire)
+                     shardnat::flowlog shardnat::slice shardnat::store shardnat::wire
+                     shardnat::policy shardnat::usage)

@@ -208,6 +208,25 @@ void ApplyAttachmentCheck(OperatorClient& client, const ClusterStatus& cluster,
                  {"explanation", problem->explanation}});
 }
 
+// Adds the rule that the home's owner would apply to a new flow.
+void ApplyPolicyRule(const NodeReplies& replies, const SliceStatus& home, json& result) {
+  result["rule"] = nullptr;
+  const auto reply = replies.find(ToString(home.owner));
+  const json rule =
+      reply != replies.end() && reply->second.ok() ? reply->second->value("rule", json()) : json();
+  if (rule.is_null()) return;
+  result["rule"] = rule.at("id");
+  const std::string text = fmt::format("rule {} says {}", rule.at("id").dump(),
+                                       rule.at("description").get<std::string>());
+  if (rule.at("is_denied") == true &&
+      (result["result"] == "admitted" || result["result"] == "refused")) {
+    result.update(DescribeRefusal(home, slice::Refusal::kPolicyDenied, text));
+  } else {
+    result["explanation"] =
+        fmt::format("{}; for new flows, {}", result["explanation"].get<std::string>(), text);
+  }
+}
+
 // `route` lists the previous holders and then the home.
 absl::StatusOr<json> EvaluateRoute(OperatorClient& client, const ClusterStatus& cluster,
                                    const packet::FlowKey& flow,
@@ -274,6 +293,7 @@ absl::StatusOr<json> TraceFlow(OperatorClient& client, const packet::FlowKey& fl
   }
   ASSIGN_OR_RETURN(json result, EvaluateRoute(client, cluster, flow, route,
                                               ListOtherSlices(cluster, replies, ids)));
+  ApplyPolicyRule(replies, route.back().status, result);
   if (result.at("result") != "dropped") ApplyAttachmentCheck(client, cluster, flow, result);
   result.update({{"map_version", newest->at("map_version")},
                  {"bucket", newest->at("bucket")},

@@ -72,6 +72,8 @@ class OperatorClient {
   // node has seen. A change that is planned without them would fork the cluster's history.
   absl::StatusOr<store::ClusterStatePointer> ApplyCheckedChange(
       const etcd::Client::Planner& planner, const std::vector<std::string>& extra_keys = {});
+  // Reads etcd::ListingScope::kWithoutTenants, and calls LearnAddresses().
+  absl::StatusOr<store::ClusterStatePointer> ReadState(Duration timeout);
   // Fails as ApplyCheckedChange() would, and otherwise returns the state.
   absl::StatusOr<store::ClusterStatePointer> ReadCheckedState();
   // Fails with kUnavailable, without waiting, while etcd lacks records that a node has seen.
@@ -83,8 +85,6 @@ class OperatorClient {
   explicit OperatorClient(OperatorConfig config)
       : config_(std::move(config)), addresses_(config_.nodes) {}
 
-  // Also calls LearnAddresses().
-  absl::StatusOr<store::ClusterStatePointer> ReadState(Duration timeout);
   NodeAddresses GetAddresses();
   // Omits the names that are unknown.
   NodeAddresses FindAddresses(std::span<const std::string> names);

@@ -108,6 +108,13 @@ void DetectNodeProblems(const ClusterStatus& status, Problems& problems) {
   };
   AddNodeProblem(status, {kCritical, "flow_log_failed"},
                  "cannot write the flow log{}; records are being lost", check_flow_log, problems);
+  const auto check_usage = [](const NodeStatus& node) {
+    const auto error = node.GetField<std::string>("usage_error");
+    return SelectDetail(!error.empty() || node.GetField<bool>("usage_catching_up"),
+                        error.empty() ? "it is fetching files" : error);
+  };
+  AddNodeProblem(status, {kWarning, "usage_unprotected"}, "some usage lacks its second copy{}",
+                 check_usage, problems);
   const auto check_devices = [](const NodeStatus& node) {
     const auto vms = node.GetField<std::vector<uint64_t>>("vms_without_device");
     return SelectDetail(

@@ -44,6 +44,7 @@ json MakeSessionQuery(const slice::SessionFilter& filter) {
   if (filter.tenant) body["tenant"] = *filter.tenant;
   if (filter.inside_address) body["vm"] = ToString(*filter.inside_address);
   if (filter.remote_address) body["remote"] = ToString(*filter.remote_address);
+  if (filter.remote_port) body["port"] = *filter.remote_port;
   if (filter.public_endpoint) body["public"] = ToString(*filter.public_endpoint);
   return body;
 }

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/status.h"
-#include "os/polling.h"
+#include "operations/shard_confirmation.h"
 #include "store/actions.h"
 #include "store/keys.h"
 
@@ -17,8 +17,6 @@ constexpr size_t kTenantsPerTransaction = 100;  // etcd allows 128 operations.
 constexpr Duration kScanTimeout = 3s;
 constexpr Duration kStoreTimeout = 5s;
 constexpr Duration kChangeTimeout = 10s;
-constexpr Duration kPropagationTimeout = 2s;
-constexpr Duration kPropagationPollInterval = 10ms;
 
 // The keys are JSON objects.
 using CountsByKey = std::map<json, uint64_t>;
@@ -171,23 +169,7 @@ absl::StatusOr<std::vector<std::string>> ChangeTenantSettings(
                    client.ApplyCheckedChange(plan_change, {store::GetTenantKey(tenant)}));
   const store::TenantRecord* record = state->tenants.Find(tenant);
   const uint64_t generation = record == nullptr ? 0 : record->generation;
-
-  std::vector<std::string> pending_shards = client.ListNodes("shard-");
-  const admin::Request request{"/v1/tenants/generation", {{"tenant", tenant}}, kStatusTimeout};
-  const auto check_shards = [&] {
-    absl::Status status;
-    const NodeReplies replies = client.OmitRetiredShards(client.CallNodes(pending_shards, request));
-    pending_shards.clear();
-    for (const auto& [name, reply] : replies) {
-      if (reply.ok() && reply->at("generation") >= generation) continue;
-      pending_shards.push_back(name);
-      if (reply.ok()) status = absl::UnavailableError(name);
-    }
-    return status;
-  };
-  os::RetryWhileUnavailable(kPropagationTimeout, kPropagationPollInterval, check_shards)
-      .IgnoreError();
-  return pending_shards;
+  return WaitForGeneration(client, "/v1/tenants/generation", {{"tenant", tenant}}, generation);
 }
 
 absl::Status SetSessionCap(OperatorClient& client, std::span<const TenantId> tenants,

@@ -101,6 +101,7 @@ absl::Status ShardServer::StartWorkers() {
     for (StoreBridge& bridge : bridges_) bridge.PublishState(new_state);
   });
   etcd_->StartQuotaProbes();
+  RETURN_IF_ERROR(StartUsageService());
   const auto handle_result = [this, monitor = shard::UplinkMonitor(),
                               bgp_session = BgpSessionCheck()](
                                  absl::Status result, shard::ExtraPings extra_pings) mutable {
@@ -132,6 +133,26 @@ absl::Status ShardServer::StartWorkers() {
           config.uplink, config.core.slice.nat.tunnel_mtu, shard::UplinkMonitor::kProbeInterval,
           /*timeout=*/1s, [address = config.prefix.base] { return address; }, handle_result));
   return absl::OkStatus();
+}
+
+absl::Status ShardServer::StartUsageService() {
+  const config::ShardConfig& config = GetConfig();
+  usage_collector_.emplace(GetWorkerCount(), [this](int index, const auto& function) {
+    return RunOnWorker(index,
+                       [&](shard::ShardWorker& core, Time) { function(core.GetVmWriter()); });
+  });
+  ASSIGN_OR_RETURN(usage_, usage::UsageService::Start(
+                               {config.usage, config.core.id, incarnation_,
+                                config.core.cluster_keys, [this] { return watched_state_.load(); },
+                                [this] { return usage_collector_->CollectCounts(); }},
+                               config.node.listen, GetEventSink()));
+  return absl::OkStatus();
+}
+
+absl::StatusOr<usage::UsageService*> ShardServer::GetUsageService() const {
+  if (GetConfig().usage.directory.empty())
+    return MakeFailedPrecondition("usage.directory is not set");
+  return usage_.get();
 }
 
 absl::Status ShardServer::GetProgramStatus() const {
@@ -228,6 +249,7 @@ absl::StatusOr<config::NodeSettings> ShardServer::ApplyConfig(const config::Sour
   ASSIGN_OR_RETURN(const config::ShardConfig config, config::LoadShardConfig(source));
   RETURN_IF_ERROR(config::ValidateReload(GetConfig().node, config.node));
   RETURN_IF_ERROR(ReloadWorkers(&config.core));
+  usage_->SetKeys(config.core.cluster_keys);
   return config.node;
 }
 

@@ -15,7 +15,9 @@
 #include "server/shard_fast_path.h"
 #include "server/slice_exporter.h"
 #include "server/store_bridge.h"
+#include "server/usage_collector.h"
 #include "shard/shard_worker.h"
+#include "usage/usage_service.h"
 
 namespace shardnat::server {
 
@@ -27,6 +29,7 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   static absl::StatusOr<std::unique_ptr<ShardServer>> Start(const config::Source& source);
   ~ShardServer() override {
     uplink_prober_ = {};
+    usage_.reset();  // It takes the workers' last counts.
     StopWorkers();
     DestroyCores();  // They write to the fast path's tables.
   }
@@ -39,11 +42,17 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   bool IsStoreOverQuota() const { return etcd_->IsOverQuota(); }
   bool HasPendingRoutes() const { return slice_exporter_ && slice_exporter_->HasPendingRoutes(); }
   const flowlog::FlowLog& GetFlowLog() const { return *flow_log_; }
+  // Fails unless the shard has a usage.directory.
+  absl::StatusOr<usage::UsageService*> GetUsageService() const;
+  UsageCollector::Statistics GetUsageStatistics() const {
+    return usage_collector_->GetStatistics();
+  }
 
  private:
   using CoreServer::CoreServer;
 
   absl::Status StartWorkers();
+  absl::Status StartUsageService();
   absl::StatusOr<store::ClusterStatePointer> RegisterIncarnation();
   void RecordPrefixUse(const store::ClusterStatePointer& state);
   absl::Status StartShardWorker(int index, const store::ClusterStatePointer& state);
@@ -83,6 +92,8 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   std::atomic<int> pending_poll_count_ = 0;  // These two are for PollMeasurementRequests().
   std::atomic<bool> is_measurement_requested_ = false;
   std::jthread uplink_prober_;
+  std::optional<UsageCollector> usage_collector_;
+  std::unique_ptr<usage::UsageService> usage_;
   Incarnation incarnation_ = 0;
   bool is_replaced_ = false;
   std::string adapted_timing_;

@@ -14,7 +14,8 @@ namespace {
 
 using nlohmann::json;
 
-constexpr size_t kMaxBodySize = 256 << 20;
+// An hour of 40,000 busy VMs takes up to 70 MB, and that of a full fast_path.vm_capacity 460 MB.
+constexpr size_t kMaxBodySize = 1 << 30;
 constexpr std::string_view kRequestPurpose = "usage request";
 constexpr std::string_view kResponsePurpose = "usage response";
 
@@ -102,7 +103,10 @@ absl::StatusOr<json> PeerChannel::Call(Endpoint peer, json request, Duration tim
   admin::Credentials credentials{"shard"};
   for (const wire::Key& key : keys) credentials.token += "." + DeriveToken(key);
   ASSIGN_OR_RETURN(json response, admin::SendRequest(peer, credentials,
-                                                     {"/v1/usage", std::move(request), timeout}));
+                                                     {.path = "/v1/usage",
+                                                      .body = std::move(request),
+                                                      .timeout = timeout,
+                                                      .max_response_size = kMaxBodySize}));
   RETURN_IF_ERROR(VerifySignatures(keys, kResponsePurpose, response));
   if (response["nonce"] == nonce) return response;
   return absl::UnauthenticatedError("the response belongs to another request");

@@ -1,7 +1,9 @@
 #include "usage/replicator.h"
 
+#include "absl/cleanup/cleanup.h"
 #include "absl/strings/escaping.h"
 #include "base/status.h"
+#include "os/clock.h"
 #include "usage/holders.h"
 
 namespace shardnat::usage {
@@ -17,7 +19,7 @@ constexpr size_t kMaxPushAttemptCount = 3;
 // For this long after a failed push, a shard is tried last.
 constexpr Duration kPushFailurePenalty = 30s;
 constexpr Duration kListTimeout = 2s;
-constexpr Duration kFetchTimeout = 10s;
+constexpr Duration kFetchTimeout = 30s;
 constexpr Duration kPullInterval = 30s;
 // One other member is asked in each interval. It may have taken a push or been a holder before.
 constexpr Duration kSearchInterval = 10s;
@@ -144,6 +146,8 @@ absl::Status Replicator::PullFromShard(const store::ClusterState& state, ShardId
   ASSIGN_OR_RETURN(
       const json listing,
       CallShard(state, peer, {{"operation", "list"}, {"sources", sources}}, kListTimeout));
+  fetch_start_time_ = os::ReadClock();
+  const absl::Cleanup end_fetching = [this] { fetch_start_time_ = kNever; };
   for (const json& text : listing.at("names")) {
     if (stop_token.stop_requested()) return absl::CancelledError();
     ASSIGN_OR_RETURN(const FileName name, ReadFileName(text));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <set>
@@ -34,6 +35,8 @@ class Replicator {
   // The shards whose files this process has compared with those of their other holder. Until then
   // it may lack some, because its disk can be empty or old.
   std::set<ShardId> GetSynchronizedSources() const;
+  // Whether a pull has been fetching files for longer than those of one hour take.
+  bool IsCatchingUp(Time now) const { return fetch_start_time_.load() < now - 3s; }
 
  private:
   absl::StatusOr<nlohmann::json> CallShard(const store::ClusterState& state, ShardId peer,
@@ -55,6 +58,7 @@ class Replicator {
   Time next_search_time_;
   size_t search_count_ = 0;
 
+  std::atomic<Time> fetch_start_time_ = kNever;
   mutable std::mutex mutex_;
   std::set<ShardId> synchronized_sources_;  // Guarded by mutex_.
 };

@@ -44,6 +44,12 @@ absl::StatusOr<std::unique_ptr<UsageService>> UsageService::Start(Options option
                                                                   EventSink& events) {
   std::unique_ptr<UsageService> result(new UsageService(std::move(options), events));
   UsageService& service = *result;
+  if (service.options_.settings.directory.empty()) {
+    // The collector's statistics still need the counts.
+    service.threads_.push_back(StartPeriodicThread(
+        kCollectionInterval, [&service](const auto&) { service.options_.collect_counts(); }));
+    return result;
+  }
   const auto handle_request =
       [&service](const nlohmann::json& request) -> absl::StatusOr<nlohmann::json> {
     RETURN_IF_ERROR(service.CheckIsLoaded());
@@ -59,14 +65,14 @@ absl::StatusOr<std::unique_ptr<UsageService>> UsageService::Start(Options option
   }));
   service.threads_.push_back(StartPeriodicThread(kMaintenanceInterval, [&service](
                                                                            const auto& stop_token) {
-    if (!service.is_loaded_) return;
+    if (!service.LoadFiles().ok()) return;
     service.replicator_.PullFiles(os::ReadClock(), service.GetFirstRetainedMinute(), stop_token);
   }));
   return result;
 }
 
 UsageService::~UsageService() {
-  if (!threads_.empty()) {
+  if (!threads_.empty() && !options_.settings.directory.empty()) {
     CollectCounts();
     for (std::jthread& thread : threads_) thread.request_stop();
     UpdateStatus(disk_status_, files_.Save(), "usage_disk");
@@ -94,11 +100,18 @@ void UsageService::PushFiles() {
     const std::lock_guard confirmation_lock(recorder_mutex_);
     recorder_.ConfirmCopy(name);
   }
+  const std::lock_guard status_lock(status_mutex_);
+  copy_time_ = os::ReadClock();
+}
+
+absl::Status UsageService::LoadFiles() {
+  if (!is_loaded_) RETURN_IF_ERROR(files_.Load());
+  is_loaded_ = true;
+  return absl::OkStatus();
 }
 
 absl::Status UsageService::MaintainFiles() {
-  if (!is_loaded_) RETURN_IF_ERROR(files_.Load());
-  is_loaded_ = true;
+  RETURN_IF_ERROR(LoadFiles());
   const Minute open_minute = open_minute_;
   std::set<FileId> ended_hours;
   // The minutes of an earlier process stay: another shard may have a later version of its last.
@@ -139,7 +152,10 @@ void UsageService::UpdateStatus(absl::Status& previous, const absl::Status& stat
 ServiceStatus UsageService::GetStatus() const {
   const std::vector<StoredFile> files = files_.ListFiles();
   const std::lock_guard lock(status_mutex_);
-  return {disk_status_, copy_status_, files.size(),
+  // One failed push is normal when a shard crashes.
+  const bool has_copy_failed = os::ReadClock() - copy_time_ > 2 * kCollectionInterval;
+  return {disk_status_, has_copy_failed ? copy_status_ : absl::OkStatus(),
+          replicator_.IsCatchingUp(os::ReadClock()), files.size(),
           static_cast<size_t>(std::ranges::count(files, true, &StoredFile::is_damaged))};
 }
 

@@ -14,7 +14,8 @@ namespace shardnat::usage {
 
 struct ServiceStatus {
   absl::Status disk_status;
-  absl::Status copy_status;  // Of the latest push.
+  absl::Status copy_status;  // An error if pushes keep failing.
+  bool is_catching_up = false;
   size_t file_count = 0;
   size_t damaged_file_count = 0;
 };
@@ -28,7 +29,7 @@ class UsageService {
   static constexpr Duration kCollectionInterval = 4s;
 
   struct Options {
-    Settings settings;  // With a directory.
+    Settings settings;
     ShardId shard{};
     Incarnation incarnation = 0;
     wire::KeyRing cluster_keys;
@@ -57,6 +58,7 @@ class UsageService {
 
   void CollectCounts();
   void PushFiles();
+  absl::Status LoadFiles();
   absl::Status MaintainFiles();
   Minute GetFirstRetainedMinute() const;
   absl::Status CheckIsLoaded() const;
@@ -75,6 +77,7 @@ class UsageService {
   mutable std::mutex status_mutex_;
   absl::Status disk_status_;
   absl::Status copy_status_;
+  Time copy_time_;  // At which nothing was left to push.
   std::vector<std::jthread> threads_;
 };
 

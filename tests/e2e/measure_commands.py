@@ -1,7 +1,9 @@
-"""Times `status` and the dashboard, `session whois` or `session list` at full size. Needs root."""
+"""Times `status` and the dashboard, `session whois`, `session list` or `tenant usage` at full
+size. Needs root."""
 
 import argparse
 import contextlib
+import itertools
 import json
 import os
 import subprocess
@@ -9,6 +11,7 @@ import tempfile
 import time
 from pathlib import Path
 
+from harness.api import Api
 from harness.cluster import BINARY, REPOSITORY, Cluster, run_command
 from harness.dashboard import open_page
 from harness.waiting import wait_until
@@ -67,6 +70,35 @@ def measure_whois(cluster: Cluster) -> None:
             assert json.loads(output)["result"] == "unbound"
 
 
+def measure_usage(cluster: Cluster) -> None:
+    """One shard holds a month of the files of 64, as hard links. So it does the work of all."""
+    directory = cluster.state_directory.with_name("usage")
+    print(run_command(BINARY.with_name("usage_benchmark"), directory, timeout_s=600).stdout)
+    # No member is their source, so no other shard copies them.
+    paths = [path.rename(path.with_name(path.name.replace("shard-0", "shard-100")))
+             for path in list(directory.iterdir())]
+    cluster.start(shards=2, hosts=1)
+    api = Api(cluster)
+    for source_count in (1, 64):
+        cluster.crash_node("shard-0")
+        for path, source in itertools.product(paths, range(101, 100 + source_count)):
+            path.with_name(path.name.replace("shard-100", f"shard-{source}")).hardlink_to(path)
+        cluster.run("cluster", "start", "shard-0", f"--set=usage.directory={directory}")
+        wait_until(lambda: not cluster.run("tenant", "usage", 7, check=False).stderr,
+                   "the shard has read its directory", 120)
+        for _ in range(RUN_COUNT):
+            evict_from_page_cache(directory)
+            for place in ("on disk", "in the page cache"):
+                time_command(cluster, f"a month of {source_count} shards {place}",
+                             "tenant", "usage", 7, "--by=vm")
+        query, start_time = f"from={time.time() // 3600 * 3600 - 3600:.0f}", time.monotonic()
+        for _ in range(40):
+            page = api.send_request("GET", f"/v1/usage?limit=1000&{query}")[1]
+            assert len(page["records"]) == 1000
+            query = f"cursor={page['next_cursor']}"
+        print(f"a minute of 40,000 VMs through the cursor: {time.monotonic() - start_time:.2f} s")
+
+
 def run_load(cluster: Cluster, lists_sessions: bool) -> None:
     """Runs the long-lived flows of peak.toml, and prints how their traffic fared."""
     overrides = ["events=[]", "phases.warmup_s=2", "phases.measure_s=25",
@@ -93,7 +125,8 @@ def measure_list(cluster: Cluster) -> None:
 
 
 def main() -> None:
-    measurements = {"status": measure_status, "whois": measure_whois, "list": measure_list}
+    measurements = {"status": measure_status, "whois": measure_whois, "list": measure_list,
+                    "usage": measure_usage}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("command", choices=measurements)
     measure = measurements[parser.parse_args().command]

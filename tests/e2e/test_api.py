@@ -58,6 +58,19 @@ def test_generated_client_does_every_operation(cluster, api, traffic, cleanup):
     assert call("putTenant", {"new_flow_rate": 7}, tenant=9)[1]["session_cap"] is None
     assert [tenant["id"] for tenant in call("listTenants")[1]["tenants"]] == [1, 2, 9]
 
+    assert call("getUsage", tenant=9)[1]["outbound_bytes"] == 84
+    assert call("listUsage", interval_minutes=60)[1]["resume_cursor"]
+    rule = {"tenant": 9, "action": "deny", "protocol": "tcp", "port": 25}
+    added = rule | {"id": 1, "remote": "0.0.0.0/0"}
+    change = added | {"pending_shards": []}
+    assert [call("addRule", rule) for _ in range(2)] == [(201, change), (200, change)]
+    assert call("addRule", rule | {"action": "allow"})[0] == 409
+    assert call("listRules")[1]["rules"] == [added]
+    assert call("deleteRule", id=1) == call("deleteRule", id=1) == (200, change)
+    assert [call("deleteSessions", tenant=9)[1]["deleted_count"] for _ in range(2)] == [1, 0]
+    [ended] = wait_until(lambda: call("listEndedSessions", tenant=9)[1]["sessions"], "it is logged")
+    assert (ended["public"], ended["end_reason"]) == (session["public"], "deleted")
+
     assert call("deleteVm", id=500) == call("deleteVm", id=500, force=True) == (204, None)
     assert call("getVm", id=500)[0] == 404
     assert "eth0" not in run_command("ip", "-n", guest.namespace, "link").stdout

@@ -40,7 +40,9 @@ void AddCommonHandlers(Server& server, Node& node) {
 
 void AddHandlers(Server& server, server::ShardServer& node) {
   AddCommonHandlers(server, node);
-  AddWhoisHandler(server, node);
+  const DiskReaders readers;
+  AddFlowLogHandlers(server, node, readers);
+  AddUsageHandlers(server, node, readers);
   AddSessionHandlers(server, node);
   AddAddressHandler(server, node);
   AddTenantHandlers(server, node);

@@ -2,6 +2,7 @@
 
 // The admin API of each kind of node. See docs/admin-api.md.
 
+#include "admin/handlers/disk_readers.h"
 #include "admin/server.h"
 #include "server/host_server.h"
 #include "server/router_server.h"
@@ -17,7 +18,8 @@ void AddHandlers(Server& server, server::HostServer& node);
 // Each of these is defined in the file of its topic.
 void AddEventHandler(Server& server, server::NodeServer& node);
 void AddVmHandlers(Server& server, server::HostServer& node);
-void AddWhoisHandler(Server& server, server::ShardServer& node);
+void AddFlowLogHandlers(Server& server, server::ShardServer& node, const DiskReaders& readers);
+void AddUsageHandlers(Server& server, server::ShardServer& node, const DiskReaders& readers);
 void AddSessionHandlers(Server& server, server::ShardServer& node);
 void AddAddressHandler(Server& server, server::ShardServer& node);
 void AddTenantHandlers(Server& server, server::ShardServer& node);

@@ -144,6 +144,31 @@ CounterMap CountAddresses(const store::ClusterState& state, bool is_dedicated) {
   return counts;
 }
 
+json BuildUsageReport(const server::ShardServer& node) {
+  const server::UsageCollector::Statistics statistics = node.GetUsageStatistics();
+  const absl::StatusOr<usage::UsageService*> service = node.GetUsageService();
+  const usage::ServiceStatus status =
+      service.ok() ? (*service)->GetStatus() : usage::ServiceStatus();
+  json tenants = json::array();
+  for (const auto& [tenant, outbound_rate, inbound_rate] : statistics.busiest_tenants) {
+    tenants.push_back({{"id", tenant},
+                       {"outbound_bytes_per_s", outbound_rate},
+                       {"inbound_bytes_per_s", inbound_rate}});
+  }
+  absl::Status error = status.disk_status;
+  error.Update(status.copy_status);
+  if (status.damaged_file_count > 0) error.Update(absl::DataLossError("a usage file is damaged"));
+  return {{"usage_bytes",
+           {{"outbound", statistics.total.outbound_bytes},
+            {"inbound", statistics.total.inbound_bytes}}},
+          {"copied_bytes", statistics.copied_bytes_by_host},
+          {"busiest_tenants", std::move(tenants)},
+          {"usage_file_count", status.file_count},
+          {"usage_catching_up", status.is_catching_up},
+          {"usage_protected", error.ok()},
+          {"usage_error", ToMessageOrNull(error)}};
+}
+
 }  // namespace
 
 absl::StatusOr<json> BuildReport(server::ShardServer& node) {
@@ -151,9 +176,11 @@ absl::StatusOr<json> BuildReport(server::ShardServer& node) {
   store::ClusterStatePointer state;
   std::vector<std::string> blocked_destinations;
   std::vector<std::string> routers;
+  size_t rule_count = 0;
   RETURN_IF_ERROR(node.RunOnWorker(0, [&](shard::ShardWorker& core, Time now) {
     status = core.GetStatus(now);
     state = core.GetClusterState();
+    rule_count = core.GetRules().GetRuleCount();
     for (const auto& router : core.GetConfig().routers) routers.push_back(ToString(router.id));
     for (const Ipv4Prefix prefix : core.GetConfig().blocked_destinations) {
       blocked_destinations.push_back(ToString(prefix));
@@ -191,8 +218,9 @@ absl::StatusOr<json> BuildReport(server::ShardServer& node) {
     if (intent.membership != store::Membership::kRemoved) member_shards.push_back(ToString(shard));
   }
   const bool uses_bgp_fabric = node.GetConfig().core.slice_addresses.has_value();
-  return AddCommonFields(
-      node, status,
+  json report = BuildUsageReport(node);
+  report["rule_count"] = rule_count;
+  report.update(
       {{"ready", status.has_healthy_router && has_uplink},
        {"has_router", status.has_healthy_router},
        {"routers", routers},
@@ -228,6 +256,7 @@ absl::StatusOr<json> BuildReport(server::ShardServer& node) {
        {"shared_addresses", CountAddresses(*state, /*is_dedicated=*/false)},
        {"dedicated_addresses", CountAddresses(*state, /*is_dedicated=*/true)},
        {"slices", std::move(slices)}});
+  return AddCommonFields(node, status, std::move(report));
 }
 
 absl::StatusOr<json> BuildReport(server::RouterServer& node) {

@@ -1,6 +1,8 @@
 #include "admin/handlers/handlers.h"
 #include "admin/handlers/slice_reader.h"
 #include "base/status.h"
+#include "os/clock.h"
+#include "os/polling.h"
 
 namespace shardnat::admin {
 namespace {
@@ -26,6 +28,7 @@ absl::StatusOr<slice::SessionFilter> ParseFilter(const json& body) {
   if (body.contains("remote")) {
     RETURN_IF_ERROR(ParseField(body.at("remote"), ParseIpv4Address, filter.remote_address));
   }
+  if (body.contains("port")) filter.remote_port = body.at("port").get<uint16_t>();
   if (body.contains("public")) {
     RETURN_IF_ERROR(ParseField(body.at("public"), ParseEndpoint, filter.public_endpoint));
   }
@@ -62,6 +65,68 @@ absl::StatusOr<json> ListSessions(server::ShardServer& node, const json& body) {
   return json{{"sessions", std::move(sessions)}, {"next_cursor", cursor ? json(*cursor) : json()}};
 }
 
+// Fails with kUnavailable unless this shard owns the slice in the request's epoch.
+absl::Status ChangeOwnedSlice(server::ShardServer& node, const json& body,
+                              const std::function<void(slice::Slice&, Time now)>& change) {
+  const SliceId id = body.at("slice");
+  const Epoch epoch = body.at("epoch");
+  bool is_owned = false;
+  RETURN_IF_ERROR(node.RunOnWorker(
+      GetWorkerIndex(id, node.GetWorkerCount()), [&](shard::ShardWorker& worker, Time now) {
+        const auto found = worker.GetSlices().find(id);
+        is_owned = found != worker.GetSlices().end() &&
+                   found->second->replica().GetRole() == replication::Role::kOwner &&
+                   found->second->replica().GetRecord().epoch == epoch;
+        if (is_owned) change(found->second->slice(), now);
+      }));
+  if (is_owned) return absl::OkStatus();
+  return MakeError(absl::StatusCode::kUnavailable, "this shard does not own slice {} in epoch {}",
+                   ToNumber(id), epoch);
+}
+
+// Works for about a second. Each step waits for its commit, which paces the log.
+absl::StatusOr<json> DeleteSessions(server::ShardServer& node, const json& body) {
+  constexpr Duration kRequestDuration = 1s;
+  ASSIGN_OR_RETURN(const slice::SessionFilter filter, ParseFilter(body));
+  if (!filter.tenant || filter.public_endpoint)
+    return absl::InvalidArgumentError("expected tenant, and no public");
+  const nat::SessionId first_cursor = body.at("cursor");
+  slice::DeletionStep step = {.next_cursor = first_cursor};
+  uint64_t deleted_count = 0;
+  for (const Time deadline = os::ReadClock() + kRequestDuration;
+       step.next_cursor && os::ReadClock() < deadline;) {
+    RETURN_IF_ERROR(ChangeOwnedSlice(node, body, [&](slice::Slice& slice, Time now) {
+      step = slice.DeleteSessions(now, filter, *step.next_cursor);
+    }));
+    if (step.log_index == 0) continue;
+    const absl::Status status = os::RetryWhileUnavailable(kRequestDuration, 1ms, [&] {
+      bool is_committed = false;
+      RETURN_IF_ERROR(ChangeOwnedSlice(node, body, [&](const slice::Slice& slice, Time) {
+        is_committed = slice.GetCommitIndex() >= step.log_index;
+      }));
+      return is_committed ? absl::OkStatus()
+                          : absl::UnavailableError("no buddy has acknowledged the deletion");
+    });
+    if (!status.ok()) return absl::UnavailableError(status.message());
+    deleted_count += step.deleted_count;
+  }
+  if (step.next_cursor == first_cursor) return absl::UnavailableError("the slice's log is blocked");
+  return json{{"deleted_count", deleted_count},
+              {"next_cursor", step.next_cursor ? json(*step.next_cursor) : json()}};
+}
+
+// The generation of the rule that every worker has applied; 0 for none.
+absl::StatusOr<json> GetRuleGeneration(server::ShardServer& node, store::RuleId id) {
+  uint64_t generation = UINT64_MAX;
+  for (int index = 0; index < node.GetWorkerCount(); ++index) {
+    RETURN_IF_ERROR(node.RunOnWorker(index, [&](shard::ShardWorker& worker, Time) {
+      const store::RuleRecord* rule = worker.GetClusterState()->rules.Find(id);
+      generation = std::min(generation, rule == nullptr ? 0 : rule->generation);
+    }));
+  }
+  return json{{"generation", generation}};
+}
+
 json DescribePlacement(const placement::PlacementMap& map, const packet::FlowKey& flow) {
   const placement::Bucket bucket =
       map.GetBucket(flow.tenant, flow.inside.address, flow.remote.address);
@@ -78,10 +143,18 @@ absl::StatusOr<json> TraceFlow(server::ShardServer& node, const json& body) {
   RETURN_IF_ERROR(ParseField(body.at("remote"), ParseEndpoint, flow.remote));
 
   placement::MapPointer map;
-  RETURN_IF_ERROR(
-      node.RunOnWorker(0, [&](shard::ShardWorker& worker, Time) { map = worker.GetMap(); }));
+  json rule;
+  RETURN_IF_ERROR(node.RunOnWorker(0, [&](shard::ShardWorker& worker, Time) {
+    map = worker.GetMap();
+    if (const store::RuleRecord* found = worker.GetRules().FindRule(flow)) {
+      rule = {{"id", found->id},
+              {"is_denied", found->is_denied},
+              {"description", policy::DescribeRule(*found)}};
+    }
+  }));
   if (!map) return absl::UnavailableError("the shard has no placement map");
   json reply = DescribePlacement(*map, flow);
+  reply["rule"] = rule;
   reply["slices"] = json::array();
   ASSIGN_OR_RETURN(const std::vector<SliceId> ids, ListOwnedSlices(node));
   for (const SliceId id : ids) {
@@ -103,6 +176,11 @@ absl::StatusOr<json> TraceFlow(server::ShardServer& node, const json& body) {
 void AddSessionHandlers(Server& server, server::ShardServer& node) {
   server.AddCallHandler("/v1/sessions",
                         [&node](const json& body) { return ListSessions(node, body); });
+  server.AddCallHandler("/v1/sessions/delete",
+                        [&node](const json& body) { return DeleteSessions(node, body); });
+  server.AddCallHandler("/v1/policy/generation", [&node](const json& body) {
+    return GetRuleGeneration(node, body.at("id"));
+  });
   server.AddCallHandler("/v1/trace", [&node](const json& body) { return TraceFlow(node, body); });
 }
 

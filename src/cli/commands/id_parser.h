@@ -14,4 +14,8 @@ absl::StatusOr<Id> ParseId(std::string_view text) {
   return Id{number};
 }
 
+inline absl::StatusOr<uint16_t> ParsePort(std::string_view text) {
+  return config::MakeNumberParser<uint16_t>(1, UINT16_MAX)(text);
+}
+
 }  // namespace shardnat::cli

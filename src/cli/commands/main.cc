@@ -15,7 +15,9 @@ void AddAllCommands(CLI::App& root) {
   AddSliceResetCommand(root);
   AddAddressCommands(root);
   AddTenantCommands(root);
-  AddSessionListCommand(root);
+  AddPolicyCommands(root);
+  AddSessionCommands(root);
+  AddHistoryCommand(root);
   AddWhoisCommand(root);
   AddTraceCommand(root);
   AddVmCommands(root);

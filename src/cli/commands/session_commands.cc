@@ -1,4 +1,4 @@
-// Lists live sessions.
+// Lists and ends live sessions.
 
 #include <fmt/format.h>
 
@@ -7,6 +7,7 @@
 #include "cli/commands/commands.h"
 #include "cli/commands/id_parser.h"
 #include "cli/format.h"
+#include "operations/session_deletion.h"
 #include "operations/sessions.h"
 
 namespace shardnat::cli {
@@ -46,28 +47,47 @@ absl::Status RunSessionList(const Context& context, const slice::SessionFilter& 
                    fmt::join(errors, "; "));
 }
 
+absl::Status RunSessionDelete(const Context& context, const slice::SessionFilter& filter) {
+  ASSIGN_OR_RETURN(const auto client, OperatorClient::Open(context.state_directory));
+  ASSIGN_OR_RETURN(const uint64_t count, DeleteSessions(*client, filter));
+  context.PrintResult({{"deleted_count", count}}, fmt::format("Sessions deleted: {}.", count));
+  return absl::OkStatus();
+}
+
+// Returns the option --tenant.
+CLI::Option* AddFilterOptions(CLI::App& command, slice::SessionFilter& filter) {
+  CLI::Option* tenant =
+      AddParsedOption(command, "--tenant", filter.tenant, ParseId<TenantId>, "Only this tenant's");
+  AddParsedOption(command, "--vm", filter.inside_address, ParseIpv4Address,
+                  "Only from this inside address")
+      ->type_name("ADDRESS");
+  AddParsedOption(command, "--remote", filter.remote_address, ParseIpv4Address,
+                  "Only to this remote address")
+      ->type_name("ADDRESS");
+  AddParsedOption(command, "--port", filter.remote_port, ParsePort, "Only to this remote port")
+      ->type_name("N");
+  return tenant->type_name("TENANT");
+}
+
 }  // namespace
 
 CLI::App& GetSessionGroup(CLI::App& root) {
-  return GetCommandGroup(root, "session", "List live sessions, or attribute a public endpoint");
+  return GetCommandGroup(root, "session", "List or end sessions, or attribute a public endpoint");
 }
 
-void AddSessionListCommand(CLI::App& root) {
+void AddSessionCommands(CLI::App& root) {
   const auto filter = std::make_shared<slice::SessionFilter>();
-  CLI::App& command =
+  CLI::App& list =
       AddCommand(GetSessionGroup(root), "list", "List live sessions",
                  [filter](const Context& context) { return RunSessionList(context, *filter); });
-  AddParsedOption(command, "--tenant", filter->tenant, ParseId<TenantId>, "Only this tenant's")
-      ->type_name("TENANT");
-  AddParsedOption(command, "--vm", filter->inside_address, ParseIpv4Address,
-                  "Only from this inside address")
-      ->type_name("ADDRESS");
-  AddParsedOption(command, "--remote", filter->remote_address, ParseIpv4Address,
-                  "Only to this remote address")
-      ->type_name("ADDRESS");
-  AddParsedOption(command, "--public", filter->public_endpoint, ParseEndpoint,
+  AddFilterOptions(list, *filter);
+  AddParsedOption(list, "--public", filter->public_endpoint, ParseEndpoint,
                   "Only the one with this public endpoint")
       ->type_name("ADDRESS:PORT");
+  CLI::App& deletion =
+      AddCommand(GetSessionGroup(root), "delete", "End a tenant's sessions",
+                 [filter](const Context& context) { return RunSessionDelete(context, *filter); });
+  AddFilterOptions(deletion, *filter)->required();
 }
 
 }  // namespace shardnat::cli

@@ -178,6 +178,7 @@ void AddTenantCommands(CLI::App& root) {
       AddCommand(group, "show", "Show a tenant's usage, refusals, top VMs and top destinations",
                  [tenant](const Context& context) { return RunShow(context, *tenant); });
   AddTenantArgument(show, *tenant);
+  AddUsageCommand(group);
 
   const auto options = std::make_shared<SetOptions>();
   CLI::App& set =

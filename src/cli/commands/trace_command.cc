@@ -27,7 +27,7 @@ std::string FormatTrace(const packet::FlowKey& flow, const json& trace) {
         fmt::format("Mapping:  {}, {}, age {}s, idle {}s of {}s", FormatField(session, "public"),
                     FormatField(session, "state"), FormatField(session, "age_s"),
                     FormatField(session, "idle_s"), session.at("idle_timeout_s").get<double>());
-    if (trace.at("result") == "mapped") return text;
+    if (trace.at("result") == "mapped" && trace.at("rule").is_null()) return text;
     text += '\n';
   }
   text += "Result:   " + FormatField(trace, "result");

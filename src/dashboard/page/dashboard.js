@@ -287,6 +287,14 @@ function renderTenants({tenants, is_session_count_known: isCountKnown}) {
   setChildren('tenants', children);
 }
 
+function renderBilledTraffic({busiest_tenants: tenants}) {
+  const formatRate = (bytesPerSecond) => (bytesPerSecond * 8e-6).toFixed(2);
+  const rows = tenants.map((tenant) =>
+    [tenant.id, formatRate(tenant.outbound_bytes_per_s), formatRate(tenant.inbound_bytes_per_s)]);
+  setChildren('billed-traffic',
+      [createTable(['Tenant', 'Outbound', 'Inbound'], rows, 'No shard reports traffic.')]);
+}
+
 function renderEvents(id, events) {
   const rows = events.map((event) => createElement('p', 'event',
       createElement('span', 'secondary',
@@ -304,6 +312,7 @@ function renderOverview(overview) {
   renderShards(overview);
   renderAddresses(overview);
   renderTenants(overview);
+  renderBilledTraffic(overview);
   renderEvents('failovers', overview.failovers);
   renderEvents('handoffs', overview.handoffs);
   setText('sample-time', `sampled at ${overview.sample_time.slice(11, 19)} UTC`);

@@ -46,14 +46,15 @@ class Api:
         is_json = response.getheader("Content-Type", "").startswith("application/json")
         return response.status, json.loads(text) if is_json else text
 
-    def list_items(self, name: str, query: str = "", token: Optional[str] = None) -> list[Json]:
-        """Follows the pages of /v1/NAME."""
+    def list_items(self, name: str, query: str = "", token: Optional[str] = None,
+                   key: Optional[str] = None) -> list[Json]:
+        """Follows the pages of /v1/NAME, whose items are under `key` or `name`."""
         items: list[Json] = []
         cursor = ""
         while True:
             status, page = self.send_request("GET", f"/v1/{name}?{query}{cursor}", token=token)
             assert status == 200, page
-            items += page[name]
+            items += page[key or name]
             if page["next_cursor"] is None:
                 return items
             cursor = f"&cursor={page['next_cursor']}"

@@ -1,0 +1,65 @@
+#include "operations/session_deletion.h"
+
+#include <fmt/format.h>
+
+#include <atomic>
+
+#include "base/status.h"
+#include "operations/sessions.h"
+#include "os/parallel.h"
+#include "os/polling.h"
+
+namespace shardnat::operations {
+namespace {
+
+constexpr Duration kDeletionRetryTimeout = 5s;
+constexpr Duration kDeletionRetryInterval = 100ms;
+
+absl::Status DeleteSliceSessions(OperatorClient& client, const store::SliceRecord& slice,
+                                 const slice::SessionFilter& filter, std::atomic<uint64_t>& count) {
+  admin::Request request{"/v1/sessions/delete", MakeSessionQuery(filter)};
+  request.body.update({{"slice", slice.id}, {"epoch", slice.epoch}, {"cursor", 0}});
+  while (!request.body["cursor"].is_null()) {
+    ASSIGN_OR_RETURN(const nlohmann::json reply,
+                     client.CallNode(ToString(slice.owner.shard), request));
+    count += reply.value("deleted_count", uint64_t{0});
+    request.body["cursor"] = reply.value("next_cursor", nlohmann::json());
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<uint64_t> DeleteSessions(OperatorClient& client,
+                                        const slice::SessionFilter& filter) {
+  std::atomic<uint64_t> count = 0;
+  std::mutex mutex;
+  std::set<SliceId> finished_slices;
+  const auto delete_in_other_slices = [&]() -> absl::Status {
+    ASSIGN_OR_RETURN(const store::ClusterStatePointer state, client.ReadCheckedState());
+    std::map<ShardId, std::vector<store::SliceRecord>> slices_by_owner;
+    for (const auto& [id, slice] : state->slices) {
+      if (!slice.removed && !finished_slices.contains(id))
+        slices_by_owner[slice.owner.shard].push_back(slice);
+    }
+    return os::RunInParallel(slices_by_owner.size(), [&](size_t index) {
+      absl::Status status;
+      for (const store::SliceRecord& slice :
+           std::next(slices_by_owner.begin(), static_cast<int>(index))->second) {
+        const absl::Status result = DeleteSliceSessions(client, slice, filter, count);
+        status.Update(result);
+        const std::lock_guard lock(mutex);
+        if (result.ok()) finished_slices.insert(slice.id);
+      }
+      return status;
+    });
+  };
+  const absl::Status status = os::RetryWhileUnavailable(
+      kDeletionRetryTimeout, kDeletionRetryInterval, delete_in_other_slices);
+  if (status.ok()) return count.load();
+  return MakeError(absl::StatusCode::kUnavailable,
+                   "{} sessions were deleted, but more may be left: {}", count.load(),
+                   std::string(status.message()));
+}
+
+}  // namespace shardnat::operations

@@ -1,0 +1,113 @@
+#include "operations/session_history.h"
+
+#include <fmt/format.h>
+
+#include "absl/strings/str_split.h"
+#include "base/number.h"
+#include "base/status.h"
+#include "flowlog/history_codec.h"
+#include "operations/disk_queries.h"
+#include "os/parallel.h"
+
+namespace shardnat::operations {
+namespace {
+
+using flowlog::FromUnixMilliseconds;
+using flowlog::ToUnixMilliseconds;
+using nlohmann::json;
+
+constexpr Duration kHistoryScanTimeout = 20s;
+
+// A silent shard must not cost the whole kHistoryScanTimeout.
+absl::StatusOr<flowlog::HistoryScan> ScanShard(OperatorClient& client, const std::string& shard,
+                                               const json& body) {
+  RETURN_IF_ERROR(client.CallNode(shard, {.path = "/v1/keys", .timeout = 2s}).status());
+  ASSIGN_OR_RETURN(const json reply,
+                   QueryDisk(client, shard, {"/v1/history", body, kHistoryScanTimeout}));
+  return flowlog::ParseHistoryScan(reply);
+}
+
+}  // namespace
+
+std::string ToString(const flowlog::HistoryCursor& cursor) {
+  return fmt::format("{}-{}-{}", ToUnixMilliseconds(cursor.end_time),
+                     ToString(cursor.public_endpoint), ToUnixMilliseconds(cursor.last_match_time));
+}
+
+absl::StatusOr<flowlog::HistoryCursor> ParseHistoryCursor(std::string_view text) {
+  constexpr uint64_t kTimeLimit = uint64_t{1} << 48;
+  std::vector<std::string> parts = absl::StrSplit(std::string(text), '-');
+  parts.resize(3);
+  const auto parse_time = [](const std::string& part) {
+    return FromUnixMilliseconds(
+        static_cast<int64_t>(ParseNumber<uint64_t>(part).value_or(0) % kTimeLimit));
+  };
+  const flowlog::HistoryCursor cursor = {
+      parse_time(parts[0]), ParseEndpoint(parts[1]).value_or(Endpoint{}), parse_time(parts[2])};
+  if (ToString(cursor) == text) return cursor;
+  return absl::InvalidArgumentError("it is not a cursor of the history");
+}
+
+absl::StatusOr<flowlog::WallTime> ParseFirstMoment(std::string_view text) {
+  ASSIGN_OR_RETURN(const flowlog::WallTimeRange range, flowlog::ParseWallTime(text));
+  return range.first;
+}
+
+absl::StatusOr<flowlog::WallTime> ParseLastMoment(std::string_view text) {
+  ASSIGN_OR_RETURN(const flowlog::WallTimeRange range, flowlog::ParseWallTime(text));
+  return range.last;
+}
+
+json DescribeEndedSession(const flowlog::BindingRecord& deletion) {
+  const packet::FlowKey& flow = deletion.flow;
+  return {{"tenant", flow.tenant},
+          {"vm", deletion.vm},
+          {"protocol", GetName(flow.protocol)},
+          {"inside", ToString(flow.inside)},
+          {"remote", flow.remote == Endpoint{} ? json() : json(ToString(flow.remote))},
+          {"public", ToString(deletion.public_endpoint)},
+          {"start_time", flowlog::FormatWallTime(deletion.start_time)},
+          {"end_time", flowlog::FormatWallTime(deletion.time)},
+          {"end_reason", GetName(deletion.end_reason)}};
+}
+
+absl::StatusOr<SessionHistoryPage> FetchHistoryPage(OperatorClient& client,
+                                                    const flowlog::HistoryFilter& filter,
+                                                    const flowlog::HistoryCursor& cursor,
+                                                    size_t limit) {
+  const std::vector<std::string> shards = client.ListKnownNodes("shard-");
+  const json body = ToJson(flowlog::HistoryRequest{filter, cursor, limit});
+  std::mutex mutex;
+  std::vector<flowlog::HistoryScan> scans;
+  NodeReplies failures;
+  RETURN_IF_ERROR(os::RunInParallel(
+      shards.size(),
+      [&](size_t index) {
+        absl::StatusOr<flowlog::HistoryScan> scan = ScanShard(client, shards[index], body);
+        const std::lock_guard lock(mutex);
+        if (scan.ok()) {
+          scans.push_back(*std::move(scan));
+        } else {
+          failures.emplace(shards[index], scan.status());
+        }
+        return absl::OkStatus();
+      },
+      shards.size()));
+  std::vector<std::string> errors;
+  for (const auto& [shard, failure] : client.OmitRetiredShards(failures))
+    errors.emplace_back(failure.status().message());
+  SessionHistoryPage page{MergeScans(scans, filter, cursor, limit)};
+  // Two shards log each session.
+  if (errors.size() > 1 || scans.empty()) {
+    page.completeness = MakeError(absl::StatusCode::kUnavailable, "the history is incomplete: {}",
+                                  fmt::join(errors, "; "));
+  } else if (std::ranges::any_of(scans, &flowlog::HistoryScan::undecided_count)) {
+    page.completeness = absl::FailedPreconditionError(
+        "the history is incomplete: sessions of that time were logged without their remote "
+        "address, "
+        "because flow_log.log_destinations was not set");
+  }
+  return page;
+}
+
+}  // namespace shardnat::operations

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <mutex>
+#include <vector>
+
+#include "base/counters.h"
+#include "base/time.h"
+#include "fastpath/vm_writer.h"
+#include "usage/counts.h"
+
+namespace shardnat::server {
+
+// Takes the counts from a shard's workers, and keeps what monitoring needs of them. Thread-safe.
+class UsageCollector {
+ public:
+  static constexpr size_t kBusiestTenantCount = 20;
+
+  // Runs a function on the thread of a worker.
+  using WorkerCaller = std::function<absl::Status(int worker_index,
+                                                  const std::function<void(fastpath::VmWriter&)>&)>;
+
+  struct TenantRate {
+    TenantId tenant{};
+    double outbound_bytes_per_second = 0;
+    double inbound_bytes_per_second = 0;
+  };
+  struct Statistics {
+    usage::Counts total;
+    CounterMap copied_bytes_by_host;          // Outbound copies, by the address of their host.
+    std::vector<TenantRate> busiest_tenants;  // Of the last few seconds.
+  };
+
+  UsageCollector(int worker_count, WorkerCaller call_worker)
+      : worker_count_(worker_count), call_worker_(std::move(call_worker)) {}
+
+  // Returns what has been counted since the last call. A stalled worker keeps its counts for the
+  // next one.
+  std::vector<std::pair<usage::VmKey, usage::Counts>> CollectCounts();
+  Statistics GetStatistics() const;
+
+ private:
+  void UpdateRates(Time now);
+
+  const int worker_count_;
+  const WorkerCaller call_worker_;
+  mutable std::mutex mutex_;  // Guards the rest.
+  Statistics statistics_;
+  std::map<TenantId, usage::Counts> recent_counts_;
+  Time recent_start_time_ = kNever;
+};
+
+}  // namespace shardnat::server
