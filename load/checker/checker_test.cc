@@ -97,6 +97,7 @@ TEST_F(CheckerTest, LateGeneratorExcusesNoErrorAndNoLostRetransmission) {
   record_.flows[0].has_received_error = true;
   record_.lost_packets = {{11s, 1, 3, Side::kVm, true}, {11200ms, 1, 4, Side::kVm, true}};
   EXPECT_EQ(GetMetric(kBrokenFlowCount), 2);
+  EXPECT_EQ(GetMetric(kResetFlowCount), 1);
 }
 
 TEST_F(CheckerTest, CpuLimitExcusesOnlyTenantsThatExceedTheirShare) {

@@ -99,9 +99,10 @@ void CountBrokenFlows(const ObservedRun& run, const IncidentMap& incidents, Verd
     const std::string_view cause = error.empty() ? find_stall(flow) : error;
     if (!flow.is_established || cause.empty()) continue;
     const bool is_generators = error.empty() && flow.has_late_timer && !lossy_flows.contains(index);
+    const auto describe = [&] { return fmt::format("{}: {}", cause, run.DescribeFlow(flow)); };
     verdict.CountViolation(
-        is_generators ? Metric::kGeneratorStalledFlowCount : Metric::kBrokenFlowCount,
-        [&] { return fmt::format("{}: {}", cause, run.DescribeFlow(flow)); });
+        is_generators ? Metric::kGeneratorStalledFlowCount : Metric::kBrokenFlowCount, describe);
+    if (!error.empty()) verdict.CountViolation(Metric::kResetFlowCount, describe);
   }
 }
 
@@ -191,9 +192,9 @@ std::optional<Micros> FindLateOutage(const ObservedRun& run, const FlowRecord& f
 
 void CheckFlowSurvival(const ObservedRun& run, Verdict& verdict) {
   const RunRecord& record = run.GetRecord();
-  verdict.InitializeMetrics({Metric::kBrokenFlowCount, Metric::kGeneratorStalledFlowCount,
-                             Metric::kLostMappingCount, Metric::kLateRecoveryFlowCount,
-                             Metric::kApplicationStallMs});
+  verdict.InitializeMetrics({Metric::kBrokenFlowCount, Metric::kResetFlowCount,
+                             Metric::kGeneratorStalledFlowCount, Metric::kLostMappingCount,
+                             Metric::kLateRecoveryFlowCount, Metric::kApplicationStallMs});
   const IncidentMap incidents = CollectIncidents(record);
   CountBrokenFlows(run, incidents, verdict);
   for (const Fault& fault : run.GetFaults()) {

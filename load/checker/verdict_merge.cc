@@ -11,6 +11,7 @@ namespace {
 // equal in all parts.
 constexpr std::array kSummedMetrics = {
     Metric::kBrokenFlowCount,
+    Metric::kResetFlowCount,
     Metric::kGeneratorStalledFlowCount,
     Metric::kMisdeliveredPacketCount,
     Metric::kCorruptedPacketCount,

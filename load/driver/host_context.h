@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <utility>
 #include <vector>
 
@@ -10,7 +9,6 @@
 #include "load/driver/packet_capture.h"
 #include "load/traffic/generator.h"
 #include "os/clock.h"
-#include "wire/link_status.h"
 
 namespace shardnat::load {
 
@@ -53,12 +51,6 @@ class NullEventSink final : public EventSink {
  public:
   void ReportEvent(Event) override {}
 };
-
-inline bool AreAllLinksUp(const wire::LinkSetStatus& status) {
-  return std::all_of(status.links.begin(), status.links.end(), [](const wire::LinkStatus& link) {
-    return link.state == wire::LinkState::kUp;
-  });
-}
 
 // Repeats `read_batch` while input remains, up to a bound. A thread's iteration can take longer
 // than the arrival of one batch, because a datagram has only one packet.

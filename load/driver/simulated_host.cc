@@ -36,7 +36,9 @@ SimulatedHost::SimulatedHost(HostContext& context, uint32_t index, io::UdpSocket
 bool SimulatedHost::IsReady() const {
   if (agent_ == nullptr) return false;
   const host::HostStatus status = agent_->GetStatus();
-  return status.is_ready && AreAllLinksUp(status.links);
+  // On a jittery network, one of many paths can stay degraded for minutes.
+  return status.is_ready && std::ranges::count(status.links.links, wire::LinkState::kDown,
+                                               &wire::LinkStatus::state) == 0;
 }
 
 void SimulatedHost::AddDropCounters(CounterMap& socket_drops, CounterMap& agent_drops) const {

@@ -82,11 +82,7 @@ absl::Status TrafficThread::CallOnThread(const std::function<absl::Status()>& ta
 
 bool TrafficThread::CheckReadiness() {
   std::erase_if(unready_hosts_, [](const SimulatedHost* host) { return host->IsReady(); });
-  // On a jittery network, one of a host's many paths can be held down for minutes.
-  constexpr Duration kMaxStragglerDelay = 10s;
-  if (2 * unready_hosts_.size() < config_.hosts.size())
-    majority_time_ = std::min(majority_time_, os::ReadClock());
-  return unready_hosts_.empty() || majority_time_ < os::ReadClock() - kMaxStragglerDelay;
+  return unready_hosts_.empty();
 }
 
 RunRecord TrafficThread::FinishRecord() {

@@ -43,8 +43,7 @@ class TrafficThread final : private NodeCore, private PacketOutput {
   // or after Stop().
   absl::Status CallOnThread(const std::function<absl::Status()>& task);
 
-  // Whether each host, in this call or an earlier one, has had a map and all of its links up, or
-  // most have for long.
+  // Whether each host has been ready in this call or an earlier one.
   bool CheckReadiness();
   void SetRunStart(Time time) { context_.run_start = time; }
   Generator& GetGenerator() { return generator_; }
@@ -87,7 +86,6 @@ class TrafficThread final : private NodeCore, private PacketOutput {
   HostContext context_;
   std::vector<std::unique_ptr<SimulatedHost>> hosts_;  // Indexed like Population::hosts.
   std::vector<SimulatedHost*> unready_hosts_;
-  Time majority_time_ = kNever;            // Since when most hosts are ready.
   const VmNetwork* vm_network_ = nullptr;  // If set, all of `hosts_` are null.
   absl::flat_hash_map<uint16_t, SimulatedHost*> hosts_by_port_;
   io::TunDevice* server_queue_ = nullptr;

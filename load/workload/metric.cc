@@ -9,6 +9,7 @@ namespace shardnat::load {
 std::string_view GetName(Metric metric) {
   constexpr auto kNames = std::to_array<std::string_view>({
       "broken_flow_count",
+      "reset_flow_count",
       "generator_stalled_flow_count",
       "misdelivered_packet_count",
       "corrupted_packet_count",

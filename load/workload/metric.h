@@ -9,6 +9,7 @@ namespace shardnat::load {
 // docs/load-testing.md defines each metric.
 enum class Metric : uint8_t {
   kBrokenFlowCount,
+  kResetFlowCount,
   kGeneratorStalledFlowCount,
   kMisdeliveredPacketCount,
   kCorruptedPacketCount,
