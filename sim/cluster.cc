@@ -170,7 +170,8 @@ void Cluster::StartHost(Node node, Machine& machine) {
       config,
       host::HostEnvironment{.listen = GetBaseEndpoint(node),
                             .saved_map = saved_map,
-                            .report_map = [&saved_map](const auto& map) { saved_map = map; }},
+                            .report_map = [&saved_map](const auto& map) { saved_map = map; },
+                            .announces_attachments = node.index < options_.announcing_host_count},
       world_.random().Fork(), kernel.tables(), kernel.copies(), worker, worker, sink));
   for (const auto& [vm, attachment] : attachments_) {
     if (attachment.host == config.id) SubmitAttachment(attachment);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <climits>
+
 #include "host/host_config.h"
 #include "shard/shard_config.h"
 #include "sim/network.h"
@@ -22,6 +24,8 @@ struct Options {
   int shard_worker_count = 1;
   int shards_per_failure_domain = 1;
   uint32_t bucket_count = 61;
+  // Only the first hosts announce their attachments, which would take a large cluster hours.
+  int announcing_host_count = INT_MAX;
   bool has_single_homed_hosts = false;  // Host N knows only router N modulo `router_count`.
 
   size_t kernel_queue_length = 16'384;  // From an XDP program to each worker.

@@ -16,6 +16,7 @@ void PrintPhase(std::string_view title, const CounterMap& counters) {
 
 int PrintResult(const ScaleResult& result) {
   PrintPhase("One idle second", result.idle_second);
+  PrintPhase("Messages of a node in a second with 100 new VMs", result.attachment_second);
   PrintPhase("One host restarts", result.host_restart);
   PrintPhase("One shard drains", result.drain);
   PrintPhase("One failure domain crashes", result.domain_loss);

@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kPromisedStall = 3s;
 constexpr Duration kProbeInterval = 10ms;
+constexpr int kAttachmentsPerSecond = 100;
 
 std::string GetRolePair(const Message& message) {
   constexpr std::array kRoleNames = {"shard", "router", "host"};
@@ -56,6 +57,44 @@ CounterMap MeasurePhase(Simulation& simulation, std::string_view goal,
   return counters;
 }
 
+// Counts the second of two seconds, so that as many announcements enter it as leave it.
+CounterMap MeasureAttachments(Simulation& simulation) {
+  const Options& options = simulation.cluster().options();
+  const auto attach_vms = [&](int round) {
+    for (int index = 0; index < kAttachmentsPerSecond; ++index) {
+      simulation.cluster().AttachVm(static_cast<TenantId>(options.tenant_count + round),
+                                    Ipv4Address::FromOctets(10, 0, 0, 2 + index),
+                                    Node::Host(index % options.announcing_host_count));
+      simulation.RunFor(Duration(1s) / kAttachmentsPerSecond);
+    }
+  };
+  attach_vms(1);
+  std::map<Node, uint64_t> counts;
+  const auto count_message = [&](const Message& message) {
+    ++counts[message.from];
+    ++counts[message.to];
+    return false;
+  };
+  const Network::RuleId rule = simulation.network().ImpairMessages({.filter = count_message}, {});
+  attach_vms(2);
+  simulation.network().RemoveRule(rule);
+  CounterMap result;
+  for (const auto& [role, kind, node_count] :
+       {std::tuple("shard", kAllShards.kind, options.shard_count),
+        {"router", kAllRouters.kind, options.router_count},
+        {"host", kAllHosts.kind, options.host_count},
+        {"store", kStore.kind, 1}}) {
+    uint64_t& maximum = result[fmt::format("{}.max", role)];
+    for (const auto& [node, count] : counts) {
+      if (node.kind != kind) continue;
+      result[role] += count;
+      maximum = std::max(maximum, count);
+    }
+    result[role] /= node_count;
+  }
+  return result;
+}
+
 bool HasEveryHostTheMap(Simulation& simulation) {
   for (int index = 0; index < simulation.cluster().options().host_count; ++index) {
     const auto& host = simulation.cluster().GetCore<host::HostAgent>(Node::Host(index));
@@ -94,21 +133,26 @@ bool LoseFailureDomain(Simulation& simulation, ScaleResult& result) {
 }  // namespace
 
 ScaleResult RunAtScale(const ScaleOptions& options) {
-  Simulation simulation({.shard_count = options.shard_count,
-                         .router_count = options.router_count,
-                         .host_count = options.host_count,
-                         .tenant_count = options.vms_per_host,
-                         .slices_per_shard = store::kDefaultSliceCount,
-                         .shards_per_failure_domain = options.shards_per_failure_domain,
-                         .bucket_count = placement::kDefaultBucketCount});
+  Simulation simulation(
+      {.shard_count = options.shard_count,
+       .router_count = options.router_count,
+       .host_count = options.host_count,
+       .tenant_count = options.vms_per_host,
+       .slices_per_shard = store::kDefaultSliceCount,
+       .shards_per_failure_domain = options.shards_per_failure_domain,
+       .bucket_count = placement::kDefaultBucketCount,
+       .announcing_host_count = std::min(options.host_count, kAttachmentsPerSecond)});
   // Routers probe a new shard at the full rate until it reports its progress.
   simulation.RunFor(1200ms);
+  // A host sends 2,560 announcements a second.
+  simulation.RunFor(options.vms_per_host * options.shard_count * store::kDefaultSliceCount * 400us);
 
   ScaleResult result;
   result.idle_second = MeasurePhase(simulation, "a healthy cluster", [&] {
     simulation.RunFor(1s);
     return simulation.cluster().IsHealthy();
   });
+  result.attachment_second = MeasureAttachments(simulation);
   result.host_restart = MeasurePhase(simulation, "a ready host", [&] {
     simulation.cluster().CrashNode(Node::Host(0));
     simulation.cluster().StartNode(Node::Host(0));

@@ -20,6 +20,9 @@ struct ScaleOptions {
 // "bytes.map.router_host", "store.reads" and so on. A pair of roles covers both directions.
 struct ScaleResult {
   CounterMap idle_second;
+  // With 100 new VMs: the mean number of messages that a "shard", "router", "host" or "store" sends
+  // and receives, and as "ROLE.max" those of the busiest.
+  CounterMap attachment_second;
   CounterMap host_restart;  // Until the host is ready again.
   CounterMap drain;         // Two seconds, in which every host gets the new map.
   CounterMap domain_loss;   // Until the cluster is healthy without one failure domain.

@@ -50,6 +50,8 @@ TEST(ScaleRunTest, NoTrafficGrowsAsHostsTimesShards) {
   ExpectNoGrowth(base.idle_second, more_shards.idle_second, "router_host");
   ExpectNoGrowth(base.drain, more_shards.drain, "bytes.map");
 
+  EXPECT_LE(more_shards.attachment_second.at("shard"), base.attachment_second.at("shard") * 5 / 4);
+
   // Shards answer the hosts' hellos, and each shard probes a few idle hosts a second.
   const ScaleResult more_of_both = RunWithSize(24, 40);
   ExpectSameCostPerHost({base.idle_second, more_hosts.idle_second},
