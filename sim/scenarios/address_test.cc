@@ -314,6 +314,18 @@ TEST(AddressTest, AddressIsNotFreedWhileADeposedOwnerMayTranslateIt) {
   EXPECT_FALSE(scenario.cluster().GetReplicaStatus(owner, group)->may_translate);
 }
 
+TEST(AddressTest, OwnerWhoseLogDoesNotCommitFreesNoAddress) {
+  AddressScenario scenario;
+  const Ipv4Address address = scenario.AddAndAllocate();
+  const Node owner = scenario.GetOwner(scenario.GetGroup(address));
+  const auto rule = scenario.network().HoldMessages(
+      {.from = {owner}, .to = {kAllShards}, .channel = Channel::kDatagram});
+  ASSERT_TRUE(scenario.administrator().ReleaseAddress(address).ok());
+  EXPECT_FALSE(scenario.WaitForState(address, AddressState::kFree, 40ms));
+  scenario.network().RemoveRule(rule);
+  EXPECT_TRUE(scenario.WaitForState(address, AddressState::kFree, 3s));
+}
+
 TEST(AddressTest, AddedSharedAddressesTakeFlowsAndOutliveTheirShard) {
   AddressScenario scenario;
   const auto old_flows = scenario.ConnectFlows();

@@ -72,8 +72,6 @@ absl::StatusOr<Reply> MakeAddressChange(
   lock.unlock();
   const std::vector<std::string> pending_slices =
       WaitForCommits(call.backend.GetClient(), change, operations::kAddressCommitTimeout);
-  call.backend.WaitForState(
-      [&](const store::ClusterState& state) { return state.revision >= change.state->revision; });
   json addresses = json::array();
   for (const Ipv4Address address : change.addresses) {
     addresses.push_back(operations::DescribeAddress(*change.state, address));

@@ -143,6 +143,7 @@ struct Client::Implementation {
   EventSink* const events;
   const std::vector<std::string> endpoints;
   std::atomic<bool> is_over_quota = false;
+  std::atomic<bool> is_watching = false;
   Time next_log_time = Time::min();
   StateCallback state_callback;
   std::unique_ptr<HttpLoop> loop;
@@ -178,8 +179,11 @@ void Client::Submit(store::Transaction transaction, ResultCallback callback) {
       });
 }
 
+bool Client::IsWatching() const { return implementation_->is_watching; }
+
 void Client::StartWatch(StateCallback callback) {
   Implementation* implementation = implementation_.get();
+  implementation->is_watching = true;
   implementation->loop->ScheduleTask(0s, [implementation, callback = std::move(callback)] {
     implementation->SetStateCallback(callback);
   });

@@ -32,9 +32,22 @@ uint64_t ReadUnixMicroseconds() {
 
 absl::StatusOr<store::ClusterStatePointer> ApplyAddressChange(
     OperatorClient& client, std::optional<TenantId> tenant, const etcd::Client::Planner& planner) {
-  std::vector<std::string> keys = {std::string(store::kAddressKeyPrefix)};
-  if (tenant) keys.push_back(store::GetTenantKey(*tenant));
-  return client.ApplyCheckedChange(planner, keys);
+  if (!client.GetStore().IsWatching()) {
+    std::vector<std::string> keys = {std::string(store::kAddressKeyPrefix)};
+    if (tenant) keys.push_back(store::GetTenantKey(*tenant));
+    return client.ApplyCheckedChange(planner, keys);
+  }
+  // A listing of thousands of addresses would delay etcd's writes, on which takeovers depend.
+  const auto read_watch = [&](const ClusterState& listed) {
+    return client.GetStore().WaitForWatch(listed.revision, kAddressCommitTimeout);
+  };
+  const auto plan = [&](const ClusterState& listed) -> absl::StatusOr<store::Transaction> {
+    ASSIGN_OR_RETURN(const store::ClusterStatePointer watched, read_watch(listed));
+    if (watched->repairs.empty()) return planner(*watched);
+    return absl::UnavailableError("etcd has lost data that the shards have yet to write back");
+  };
+  ASSIGN_OR_RETURN(const store::ClusterStatePointer listed, client.ApplyCheckedChange(plan));
+  return read_watch(*listed);
 }
 
 absl::StatusOr<store::AddressRecord> ReadAddressRecord(OperatorClient& client, Ipv4Address address,

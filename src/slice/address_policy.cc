@@ -21,13 +21,17 @@ AddressPolicy::AddressPolicy(SliceContext& context, ReplicatedTable& table, repl
 
 void AddressPolicy::HandleClusterChange() {
   bool has_changed = CopyPrefixes();
-  if (has_changed) copied_records_.addresses = {};  // The new addresses may have records.
+  if (has_changed) {
+    copied_records_.addresses = {};  // The new addresses may have records.
+    is_allocator_current_ = false;
+  }
   has_changed |= CopyTenants();
   has_changed |= CopyAddressRecords();
   if (has_changed) last_log_index_ = log_.AppendBarrier();
   copied_records_ = context_.address_records;
   const MapVersion version = placement::GetVersion(context_.map);
-  if (std::exchange(copied_map_version_, version) != version || has_changed) ConfigureAllocator();
+  if (std::exchange(copied_map_version_, version) != version) is_allocator_current_ = false;
+  ConfigureAllocator();
 }
 
 bool AddressPolicy::CopyPrefixes() {
@@ -66,6 +70,11 @@ bool AddressPolicy::CopyTenant(TenantId tenant, const store::TenantAddresses& ad
   if (addresses.map_version > placement::GetVersion(context_.map)) {
     context_.output.RequestMap(addresses.map_version);
   }
+  for (const store::TenantAddresses* version : {&addresses_.GetTenant(tenant), &addresses}) {
+    if (std::ranges::count(version->usable, context_.id, &store::DedicatedAddress::group) > 0) {
+      is_allocator_current_ = false;
+    }
+  }
   return addresses_.SetTenant(tenant, addresses, log_);
 }
 
@@ -92,10 +101,12 @@ bool AddressPolicy::CopyAddressRecords() {
         if (context_.IsDedicated()) return;
         has_changed |= addresses_.SetDrain(address, {record->generation, record->is_drained}, log_);
       });
+  if (has_changed) is_allocator_current_ = false;
   return has_changed;
 }
 
 void AddressPolicy::ConfigureAllocator() {
+  if (std::exchange(is_allocator_current_, true)) return;
   if (context_.IsDedicated()) {
     AssignDedicatedAddresses();
   } else {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <vector>
 
 #include "absl/container/btree_map.h"
@@ -34,7 +33,7 @@ class AddressPolicy {
   bool CopyAddressRecords();
   bool CopyTenant(TenantId tenant, const store::TenantAddresses& addresses);
 
-  void ConfigureAllocator();
+  void ConfigureAllocator();  // Unless it is current.
   void AssignDedicatedAddresses();
   void EnableSharedAddresses();
   bool IsEmpty(Time now, const store::AddressRecord& record) const;
@@ -46,7 +45,8 @@ class AddressPolicy {
   replication::Log& log_;
 
   AddressRecords copied_records_;
-  std::optional<MapVersion> copied_map_version_;
+  MapVersion copied_map_version_ = 0;
+  bool is_allocator_current_ = false;
   // The buddy may lack entries that this replica made in an earlier epoch, so all are logged again.
   std::unique_ptr<replication::SnapshotReader> repetition_;
   replication::LogIndex last_log_index_ = 0;

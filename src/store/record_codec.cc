@@ -3,6 +3,7 @@
 #include "base/status.h"
 #include "placement/map_codec.h"
 #include "store/access_records.h"
+#include "store/address_actions.h"
 #include "store/address_records.h"
 #include "store/keys.h"
 #include "store/policy_records.h"
@@ -256,7 +257,9 @@ absl::StatusOr<TenantRecord> DecodeTenantRecord(const KeyValue& entry) {
   for (const TimeoutField& field : kTimeoutFields) {
     if ((message.*field.is_present)()) settings.*field.member = Duration((message.*field.get)());
   }
-  if (message.addresses().addresses_size() != message.addresses().groups_size()) {
+  const int address_count = message.addresses().addresses_size();
+  if (address_count != message.addresses().groups_size() ||
+      std::cmp_greater(address_count, kMaxAddressesPerTenant)) {
     return MakeMalformedError(entry);
   }
   return TenantRecord{TenantId{message.id()}, message.generation(), settings, entry.revision,
