@@ -6,6 +6,9 @@
 
 #include <array>
 #include <cstdint>
+#ifndef __bpf__
+#include <emmintrin.h>
+#endif
 
 #include "base/mix_bits.h"
 #include "nat/session_entry.h"
@@ -103,15 +106,28 @@ class IndexKey {
     hash_ |= ((uint64_t{hash_ >> 24} - 1) >> 63) << 24;
   }
 
-  // Returns 1 + the position of each slot with the key's tag, in 4 bits each. It has no branch.
+  // Returns 1 + the position of each slot with the key's tag, in 4 bits each.
   uint64_t MatchTag(const IndexBucket& bucket) const {
     uint64_t positions = 0;
+#ifdef __bpf__
+    // The verifier would follow each branch.
 #pragma GCC unroll 15
     for (uint32_t position = 0; position < 15; ++position) {
       const uint64_t difference = (tunnel::LoadShared(bucket.slots[position]) ^ hash_) >> 24;
       const uint64_t is_match = tunnel::HideValue(difference - 1) >> 63;
       positions = positions << 4 * is_match | (position + 1) * is_match;
     }
+#else
+    const auto load_tags = [&](int index) {
+      return _mm_srli_epi32(_mm_load_si128(reinterpret_cast<const __m128i*>(&bucket) + index), 24);
+    };
+    const __m128i tags = _mm_packus_epi16(_mm_packs_epi32(load_tags(0), load_tags(1)),
+                                          _mm_packs_epi32(load_tags(2), load_tags(3)));
+    const __m128i matches = _mm_cmpeq_epi8(tags, _mm_set1_epi8(static_cast<char>(hash_ >> 24)));
+    for (uint32_t mask = _mm_movemask_epi8(matches) & 0x7fff; mask != 0; mask &= mask - 1) {
+      positions = positions << 4 | (__builtin_ctz(mask) + 1);
+    }
+#endif
     return positions;
   }
 
