@@ -45,6 +45,7 @@ void VmWriter::RefreshAllVms() {
 }
 
 void VmWriter::SetRelay(Endpoint host, std::optional<Endpoint> relay) {
+  relay_scan_count_ = 2;  // The current scan may have passed some of the host's VMs.
   if (relay) {
     relays_[host] = *relay;
   } else {
@@ -54,17 +55,20 @@ void VmWriter::SetRelay(Endpoint host, std::optional<Endpoint> relay) {
 
 void VmWriter::ScanEntries(Time now,
                            absl::FunctionRef<void(const tunnel::AttachmentId&)> handle_delivery) {
+  constexpr size_t kPrefetchDistance = 8;
   const std::span<VmEntry> entries = indexes_.GetUsedEntries(entries_);
   const Duration elapsed = std::min(now - scan_start_time_, kScanPeriod);
   for (const size_t end = std::ssize(entries) * elapsed / kScanPeriod; scan_index_ < end;) {
+    PrefetchRange(&entries[std::min(scan_index_ + kPrefetchDistance, end - 1)].has_delivery, 1);
     VmEntry& entry = entries[scan_index_++];
-    WriteRelay(entry);
+    if (relay_scan_count_ > 0) WriteRelay(entry);
     if (!tunnel::LoadShared(entry.has_delivery)) continue;
     tunnel::StoreShared(entry.has_delivery, false);
     handle_delivery(entry.location.GetWritten().attachment);
   }
   if (elapsed < kScanPeriod) return;
   scan_index_ = 0;
+  relay_scan_count_ -= relay_scan_count_ > 0;
   scan_start_time_ = now;
 }
 

@@ -68,6 +68,7 @@ class VmWriter final : public nat::VmRegistry {
   absl::flat_hash_map<Endpoint, Endpoint> relays_;  // By host.
   std::vector<VmUsage> taken_usage_;                // Until the next TakeUsage().
   size_t scan_index_ = 0;
+  int relay_scan_count_ = 0;  // The scans that must still write the relays.
   Time scan_start_time_{};
 };
 
