@@ -12,7 +12,8 @@
 namespace shardnat::fastpath {
 
 // The first class has one bucket for each tenant. The fast path cannot verify the sender of
-// any other class, so each of those has one bucket in all, of which one sender gets at most half.
+// any other class, so each of those has one bucket for each worker, of which one sender
+// gets at most half.
 enum class TrafficClass : uint32_t {
   kTenantPacket,
   kRelayedReply,    // By tenant. What RelayDelivery() does not take.
@@ -28,7 +29,9 @@ enum class Account : uint64_t {};
 
 struct Sender {
   Account GetAccount() const { return Account{uint64_t{ToNumber(traffic_class)} << 32 | id}; }
-  Account GetClassAccount() const { return Account{~uint64_t{ToNumber(traffic_class)}}; }
+  Account GetClassAccount(uint8_t worker_index) const {
+    return Account{~(uint64_t{worker_index} << 32 | ToNumber(traffic_class))};
+  }
   bool IsVerified() const { return traffic_class == TrafficClass::kTenantPacket; }
   bpf::QueueAccount GetQueueAccount() const {
     return {static_cast<uint8_t>(traffic_class), id, IsVerified()};

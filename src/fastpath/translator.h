@@ -301,9 +301,10 @@ class Translator {
   Counter PassToWorker(Sender sender) {
     SelectWorker();
     verdict_.sender = sender;
-    const bool is_admitted = sender.IsVerified() ? TryTakeTokens(sender.GetAccount(), 1)
-                                                 : TryTakeTokens(sender.GetAccount(), 2) &&
-                                                       TryTakeTokens(sender.GetClassAccount(), 1);
+    const bool is_admitted =
+        sender.IsVerified() ? TryTakeTokens(sender.GetAccount(), 1)
+                            : TryTakeTokens(sender.GetAccount(), 2) &&
+                                  TryTakeTokens(sender.GetClassAccount(verdict_.worker_index), 1);
     return is_admitted ? Counter::kPassedToWorker : Counter::kWorkerRateLimit;
   }
   bool TryTakeTokens(Account account, uint64_t token_count) {
