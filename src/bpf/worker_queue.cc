@@ -32,6 +32,22 @@ size_t WorkerQueue::ReadRecords(size_t max_count, Visitor visit) {
   return max_count - remaining_count_;
 }
 
+const WorkerQueue::Batch& WorkerQueue::ReadBatch(size_t max_count) {
+  batch_.headers.clear();
+  batch_.bodies.clear();
+  batch_bytes_.clear();
+  ReadRecords(max_count, [&](const RecordHeader& header, Bytes body) {
+    batch_.headers.push_back(header);
+    batch_bytes_.insert(batch_bytes_.end(), body.begin(), body.end());
+  });
+  Bytes remaining = batch_bytes_;
+  for (const RecordHeader& header : batch_.headers) {
+    batch_.bodies.push_back(remaining.first(header.size));
+    remaining = remaining.subspan(header.size);
+  }
+  return batch_;
+}
+
 int WorkerQueue::HandleRecord(void* queue, void* record, size_t size) {
   auto& self = *static_cast<WorkerQueue*>(queue);
   const auto& header = *static_cast<const RecordHeader*>(record);

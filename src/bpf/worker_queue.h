@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <vector>
 
 #include "absl/functional/function_ref.h"
 #include "absl/status/statusor.h"
@@ -17,6 +18,10 @@ namespace shardnat::bpf {
 class WorkerQueue {
  public:
   using Visitor = absl::FunctionRef<void(const RecordHeader& header, Bytes body)>;
+  struct Batch {
+    std::vector<RecordHeader> headers;
+    std::vector<Bytes> bodies;
+  };
 
   // `byte_count` is a power of two, and at least a page.
   static absl::StatusOr<std::unique_ptr<WorkerQueue>> Create(uint32_t byte_count);
@@ -35,6 +40,8 @@ class WorkerQueue {
   // Visits and removes up to `max_count` records, which must be positive, and returns their number.
   // A body is read-only, and valid only during its visit.
   size_t ReadRecords(size_t max_count, Visitor visit);
+  // The same, but returns copies, which are valid until the next call.
+  const Batch& ReadBatch(size_t max_count);
 
  private:
   WorkerQueue() = default;
@@ -47,6 +54,8 @@ class WorkerQueue {
   QueueShares* shares_ = nullptr;
   Visitor* visit_ = nullptr;  // During ReadRecords().
   size_t remaining_count_ = 0;
+  Batch batch_;
+  std::vector<uint8_t> batch_bytes_;
 };
 
 }  // namespace shardnat::bpf

@@ -91,6 +91,10 @@ class PortAllocator {
       absl::FunctionRef<void(PortIndex)> prefetch = [](PortIndex) {},
       uint32_t address_offset = 0) const;
 
+  void PrefetchChoice(const packet::FlowKey& flow, VmId vm) const {
+    PrefetchRange(&released_ports_[GetFingerprint(flow, vm) & released_port_mask_], 1);
+    tenant_usage_.prefetch(flow.tenant);
+  }
   void PrefetchState(PortIndex port) const { pool_.PrefetchState(port); }
   void PrefetchQuarantine(PortIndex port) const {
     PrefetchState(port);

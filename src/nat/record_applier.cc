@@ -41,6 +41,7 @@ void RecordApplier::PrefetchRecords(std::span<const Bytes> records) const {
       const Endpoint endpoint = entry.binding.public_endpoint;
       table_.PrefetchSession(entry.binding.id);
       table_.PrefetchFlow(entry.binding.flow);
+      table_.PrefetchVm(entry.binding.vm);
       table_.PrefetchEndpoint(endpoint);
       table_.PrefetchVm(entry.binding.vm);
       if (ports.Contains(endpoint)) table_.ports().PrefetchState(ports.ToIndex(endpoint));

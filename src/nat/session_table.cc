@@ -168,6 +168,7 @@ void SessionTable::PrefetchRemovals(std::span<const SessionId> ids) const {
     if (session == nullptr) continue;
     const PortIndex port = GetPortSpace().ToIndex(session->GetPublicEndpoint());
     PrefetchFlow(session->GetFlow());
+    PrefetchVm(session->vm);
     PrefetchEndpoint(session->GetPublicEndpoint());
     ports_.PrefetchRelease(port, session->GetFlow(), session->vm);
   }

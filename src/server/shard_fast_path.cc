@@ -10,6 +10,8 @@ namespace {
 // About 22,000 SYNs or messages.
 constexpr uint32_t kQueueByteCount = 4 << 20;
 constexpr size_t kMaxRecordsPerRead = 256;
+// A batch is prefetched together.
+constexpr size_t kRecordsPerBatch = 32;
 // The records of one read share a clock reading for this long.
 constexpr Duration kMaxClockReadingAge = 5ms;
 
@@ -116,8 +118,18 @@ InputState ShardFastPath::ReadQueue(Time& now, Worker& worker, shard::ShardWorke
   const int worker_index = worker.GetIndex();
   bpf::WakeupState& wakeups = kernel_->GetWakeupState(worker_index);
   wakeups.StartRead();
-  const size_t count =
-      kernel_->GetQueue(worker_index).ReadRecords(kMaxRecordsPerRead, handle_record);
+  size_t count = 0;
+  while (count < kMaxRecordsPerRead) {
+    const bpf::WorkerQueue::Batch& batch =
+        kernel_->GetQueue(worker_index).ReadBatch(kRecordsPerBatch);
+    if (batch.bodies.empty()) break;
+    core.ReceiveFromFastPath(
+        now, [&](Time, shard::DataPath& path) { path.PrefetchDatagrams(batch.bodies); });
+    for (size_t index = 0; index < batch.bodies.size(); ++index) {
+      handle_record(batch.headers[index], batch.bodies[index]);
+    }
+    count += batch.bodies.size();
+  }
   wakeups.FinishRead(fastpath::ToNanoseconds(now), count);
   return count < kMaxRecordsPerRead ? InputState::kDrained : InputState::kBacklogged;
 }

@@ -87,7 +87,8 @@ void CreditIssuer::UpdateLimit(Time now, size_t batch_size) {
 }
 
 bool CreditIssuer::IsRevoked(TenantId tenant, Duration wait_time) {
-  return wait_time > kMinRevocationWaitTime &&
+  // Only a stopped worker lets a packet exceed its maximum age. That is a drop, and no overload.
+  return wait_time > kMinRevocationWaitTime && wait_time < max_packet_age_ &&
          entry_.credits.GetHeldCount(tenant) >= AdmissionCredits::kMinTenantShare *
                                                     (kMaxWaitTime - wait_time) /
                                                     (kMaxWaitTime - kMinRevocationWaitTime);

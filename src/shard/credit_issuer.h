@@ -21,7 +21,8 @@ class CreditIssuer {
   using Packet = FirstPacketQueue::Packet;
 
   // `entry` must outlive the object.
-  explicit CreditIssuer(fastpath::AdmissionEntry& entry) : entry_(entry) {}
+  CreditIssuer(fastpath::AdmissionEntry& entry, Duration max_packet_age)
+      : entry_(entry), max_packet_age_(max_packet_age) {}
 
   // How many packets this iteration may pass to QueuePacket().
   size_t GetReadLimit() const;
@@ -52,6 +53,7 @@ class CreditIssuer {
   void CountRefusals(TenantId tenant, uint64_t count);
 
   fastpath::AdmissionEntry& entry_;
+  const Duration max_packet_age_;
   FirstPacketQueue queue_;  // A borrowed credit has an empty datagram, and no arrival time.
   std::vector<const Packet*> batch_;
 

@@ -33,7 +33,7 @@ class CreditIssuerTest : public testing::Test {
 
   Time now_{1000s};
   fastpath::AdmissionEntry entry_{};
-  CreditIssuer issuer_{entry_};
+  CreditIssuer issuer_{entry_, /*max_packet_age=*/900ms};
 };
 
 TEST_F(CreditIssuerTest, CreditsFollowTheTimeThatOtherInputLeaves) {
@@ -55,6 +55,13 @@ TEST_F(CreditIssuerTest, PacketThatHasWaitedTooLongIsRefused) {
   EXPECT_THAT(TakeBatch(), testing::IsEmpty());
   EXPECT_EQ(issuer_.refusal_counts().at(kTenant), 1);
   EXPECT_EQ(entry_.credits.GetTakenCount(), 0);
+}
+
+TEST_F(CreditIssuerTest, PacketThatHasExpiredInAPauseIsNoRefusal) {
+  ASSERT_TRUE(TrySendPacket(kTenant));
+  now_ += 5s;
+  EXPECT_THAT(TakeBatch(), testing::ElementsAre(kTenant));
+  EXPECT_EQ(issuer_.total_refusal_count(), 0);
 }
 
 TEST_F(CreditIssuerTest, QuietTenantWaitsForOneTurnBehindAFlood) {

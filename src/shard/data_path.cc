@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "fastpath/shard_writer.h"
 #include "fastpath/table_reader.h"
+#include "shard/datagram_flows.h"
 #include "shard/uplink_monitor.h"
 #include "tunnel/keys.h"
 #include "wire/records.h"
@@ -35,7 +36,8 @@ DataPath::DataPath(const ShardConfig& config, Incarnation incarnation, int worke
       hosts_(tables_, worker_index, vms_, vm_writer_, batch_, events),
       output_(config, incarnation, vms_, announcer, uplink_, hosts_, batch_, drops_),
       input_(config, filter_, vms_, maps, hosts_, output_, drops_),
-      credits_(*tables_.GetEntry<fastpath::AdmissionEntry>(worker_index)) {
+      credits_(*tables_.GetEntry<fastpath::AdmissionEntry>(worker_index),
+               config.link.max_packet_age) {
   Reload();
 }
 
@@ -103,11 +105,35 @@ void DataPath::HandleDatagram(Time now, Time arrival_time, Bytes datagram) {
   }
 }
 
+void DataPath::PrefetchDatagrams(std::span<const Bytes> datagrams) const {
+  nat::PrefetchBatch<std::pair<const nat::SessionTable*, packet::FlowKey>> closed_flows;
+  for (const Bytes datagram : datagrams) {
+    const auto header = tunnel::ReadHeader<tunnel::AttachedHeader>(datagram);
+    const nat::SessionTable* table = header ? handler_.FindSessions(header->hop.slice) : nullptr;
+    if (table == nullptr) continue;
+    const VmId vm = header->attachment.vm;
+    const bool is_packet = header->hop.type == tunnel::Type::kOutbound;
+    vms_.PrefetchVm(vm);
+    VisitLikelyFlows(*header, datagram, [&](const packet::FlowKey& flow) {
+      table->PrefetchFlow(flow);
+      if (!is_packet) return static_cast<void>(closed_flows.emplace_back(table, flow));
+      table->PrefetchVm(vm);
+      table->ports().PrefetchChoice(flow, vm);
+    });
+  }
+  // The buckets have arrived meanwhile.
+  for (const auto& [table, flow] : closed_flows) table->PrefetchFlowSession(flow);
+}
+
 bool DataPath::ReadFirstPackets(Time now, InputState input_state, FirstPacketReader read) {
   now_ = now;
   const size_t max_count = credits_.GetReadLimit();
   has_unread_first_packets_ = max_count == 0 || read(max_count) == max_count;
-  for (const CreditIssuer::Packet* packet : credits_.TakeBatch(now_, input_state)) {
+  const std::span<const CreditIssuer::Packet* const> batch = credits_.TakeBatch(now_, input_state);
+  nat::PrefetchBatch<Bytes> datagrams;
+  for (const CreditIssuer::Packet* packet : batch) datagrams.push_back(packet->datagram);
+  PrefetchDatagrams(datagrams);
+  for (const CreditIssuer::Packet* packet : batch) {
     if (auto input = input_.DecodeDatagram(now_, packet->arrival_time, packet->datagram)) {
       input->header.has_credit = true;
       handler_.HandleInput(*input);
@@ -146,12 +172,15 @@ void DataPath::RunMaintenance(Time now) {
   vms_.ForgetUnusedVms([&](VmId vm) { return vm_writer_.HasReference(vm); });
 }
 
-Time DataPath::Poll(Time now, InputState input_state, Time oldest_held_arrival) {
+void DataPath::RunTimers(Time now) {
   now_ = now;
   RunMaintenance(now);
   credits_.Poll(now);
   fastpath::RaiseMapVersion(tables_, placement::GetVersion(maps_.map()));
   hosts_.Poll(now);
+}
+
+Time DataPath::Poll(Time now, InputState input_state, Time oldest_held_arrival) {
   // For this long the fast path answers probes without its worker. First packets wait as long for a
   // worker that has stopped.
   const Duration heartbeat_timeout = config_.link.shard_heartbeat.GetTimeout();

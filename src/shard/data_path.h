@@ -4,6 +4,7 @@
 
 #include "fastpath/native_fast_path.h"
 #include "nat/session_pool.h"
+#include "nat/session_table.h"
 #include "replication/environment.h"
 #include "shard/credit_issuer.h"
 #include "shard/packet_input.h"
@@ -29,6 +30,8 @@ class DataPath {
     virtual void HandleInput(const SliceInput& input) = 0;
     // See VmDirectory::ChangeHandler.
     virtual void HandleVmChange(VmId /*vm*/) {}
+    // Only for prefetching. Null if the slice is not hosted.
+    virtual const nat::SessionTable* FindSessions(SliceId /*id*/) const { return nullptr; }
   };
 
   // The references must outlive the object.
@@ -47,6 +50,8 @@ class DataPath {
   // Runs the fast path on a tunnel datagram from the worker's socket, which no XDP program has
   // seen.
   void ReceiveDatagram(Time now, const Datagram& datagram);
+  // Overlaps the cache misses of a batch of untrusted datagrams, which the worker handles next.
+  void PrefetchDatagrams(std::span<const Bytes> datagrams) const;
   // These take what the fast path has left to this worker.
   void HandleDatagram(Time now, Time arrival_time, Bytes datagram);
   // Only for the reader of ReadFirstPackets(). The fast path has authenticated `datagram`.
@@ -61,6 +66,8 @@ class DataPath {
 
   size_t GetUnsentDatagramCount() const { return batch_.GetTrainCount(); }
   void FlushDatagrams() { batch_.Flush(sender_); }
+  // Precedes Poll() in each of the worker's control steps.
+  void RunTimers(Time now);
   // Ends an iteration, and returns the time of the next. The worker holds no packet that arrived
   // before `oldest_held_arrival`.
   Time Poll(Time now, InputState input_state, Time oldest_held_arrival);

@@ -209,7 +209,15 @@ void HostedSlice::PassClusterStateToSlice() {
   slice_.SetLostTimeout(store::GetLostTimeout(*context_.cluster_state));
 }
 
+bool HostedSlice::HandlePeerMessage(store::ReplicaId sender, Bytes message) {
+  has_unfinished_input_ = true;
+  const bool is_log_message = replica_.HandlePeerMessage(context_.now, sender, message);
+  PublishLease();
+  return is_log_message;
+}
+
 void HostedSlice::HandleInput(const SliceInput& input) {
+  has_unfinished_input_ = true;
   if (input.relay_count == 0)
     replica_.HandleFabricInput(context_.now, input.header.history.is_copy);
   if (TryTranslateWithoutOwner(input)) return;
@@ -309,7 +317,23 @@ Time HostedSlice::RunTimers(InputState input_state) {
   return std::min({ReleaseHeldInput(), slice_.Poll(now, input_state)});
 }
 
+bool HostedSlice::NeedsControlStep() const {
+  if (!has_unfinished_input_) return false;
+  const Duties duties = GetDuties();
+  return duties != timer_duties_ || duties.second == Disposition::kHold || !hold_queue_.IsEmpty() ||
+         slice_.NeedsPoll();
+}
+
+Time HostedSlice::FinishBatch() {
+  if (!has_unfinished_input_ && context_.now < log_deadline_) return log_deadline_;
+  has_unfinished_input_ = slice_.FinishBatch(context_.now);
+  log_deadline_ = replica_.FlushLog(context_.now);
+  return has_unfinished_input_ ? context_.now : log_deadline_;
+}
+
 Time HostedSlice::PollReplica() {
+  has_unfinished_input_ = false;
+  log_deadline_ = kNever;
   const Time deadline = std::min({replica_.Poll(context_.now), PollFastSlice()});
   AnnounceRoute();
   return GetDuties() == timer_duties_ ? deadline : context_.now;

@@ -29,6 +29,8 @@ class HostedSlice final : private slice::SliceOutput {
   const replication::Replica& replica() const { return replica_; }
 
   slice::FastSlice& fast_slice() { return fast_slice_; }
+  // See replication::Replica::HandlePeerMessage().
+  bool HandlePeerMessage(store::ReplicaId sender, Bytes message);
   // Must follow each call that changes replica().
   void PublishLease();
 
@@ -41,10 +43,13 @@ class HostedSlice final : private slice::SliceOutput {
   // Must be called when the worker's cluster state or map has changed.
   void HandleClusterChange();
 
-  // These two return the time of their next call. Each iteration ends with PollReplica(), which
-  // sends its log records and acks. A late worker may omit RunTimers().
+  // These three return the time of their next call. The first two are the slice's part of a
+  // control step, in which a late worker may omit RunTimers(). FinishBatch() sends what the input
+  // has caused, and suffices for the iteration unless NeedsControlStep().
   Time RunTimers(InputState input_state);
   Time PollReplica();
+  Time FinishBatch();
+  bool NeedsControlStep() const;
 
   // Of the oldest packet that waits in the slice or for a change of role, or kNever.
   Time GetOldestHeldArrival() const;
@@ -78,6 +83,7 @@ class HostedSlice final : private slice::SliceOutput {
   bool TryDropStalePacket(const slice::PacketHeader& header) override;
   std::vector<VmId> ListRecentlyHeardVms() const override;
   std::optional<tunnel::AttachmentMessage> FindVmLocation(VmId vm) const override;
+  void PrefetchVmLocation(VmId vm) const override { context_.data_path.vms().PrefetchVm(vm); }
   void AdoptVmLocation(const tunnel::AttachmentMessage& location) override;
   void SendCloseAcks(VmId vm, Bytes notices) override;
   void SendAnnouncementAck(const tunnel::AttachmentMessage& location) override;
@@ -110,10 +116,12 @@ class HostedSlice final : private slice::SliceOutput {
   replication::Replica replica_;
   std::optional<replication::Route> announced_route_;
   std::vector<Ipv4Prefix> announced_prefixes_;  // The added ones.
-  Duties timer_duties_{};                       // At the last RunTimers().
-  Time owner_silent_since_ = kNever;            // Only as the buddy.
-  std::vector<uint8_t> packet_buffer_;          // The slice translates in place.
-  size_t newly_held_count_ = 0;                 // Since the last RunTimers().
+  bool has_unfinished_input_ = false;
+  Time log_deadline_ = kNever;          // Of a FinishBatch() since the last PollReplica().
+  Duties timer_duties_{};               // At the last RunTimers().
+  Time owner_silent_since_ = kNever;    // Only as the buddy.
+  std::vector<uint8_t> packet_buffer_;  // The slice translates in place.
+  size_t newly_held_count_ = 0;         // Since the last RunTimers().
 };
 
 }  // namespace shardnat::shard

@@ -14,6 +14,9 @@ using wire::PeerKind;
 
 namespace {
 
+// While a worker has input.
+constexpr Duration kControlInterval = 2ms;
+
 store::ReplicaId GetPeerReplica(const wire::Link& link) {
   return {static_cast<ShardId>(link.GetPeer().node), link.GetPeerIncarnation()};
 }
@@ -56,7 +59,16 @@ void ShardWorker::ReceiveFromFastPath(Time now, absl::FunctionRef<void(Time, Dat
   read(now, context_.data_path);
 }
 
+const nat::SessionTable* ShardWorker::FindSessions(SliceId id) const {
+  const HostedSlice* slice = FindHostedSlice(id);
+  return slice != nullptr ? &slice->slice().sessions() : nullptr;
+}
+
 void ShardWorker::HandleInput(const SliceInput& input) {
+  if (input.kind == SliceInput::Kind::kMessage &&
+      input.topic_header.topic != tunnel::Topic::kCloseNotices) {
+    RequestControlStep();
+  }
   if (input.kind == SliceInput::Kind::kMessage &&
       input.topic_header.topic == tunnel::Topic::kTenantRecords) {
     tenant_exchange_.HandleSliceMessage(input);
@@ -105,6 +117,7 @@ void ShardWorker::RedirectInput(const SliceInput& input) {
 }
 
 void ShardWorker::HandleVmChange(VmId vm) {
+  RequestControlStep();
   for (const auto& [id, slice] : slices_) slice->slice().HandleVmChange(vm);
 }
 
@@ -122,8 +135,10 @@ void ShardWorker::HandleActivityMessage(wire::Link& link, Bytes message) {
 void ShardWorker::OnFrame(Time /*now*/, wire::Link& link, const wire::Frame& frame) {
   const bool is_from_shard = link.GetPeer().kind == PeerKind::kShard;
   if (frame.type == FrameType::kReplication && is_from_shard) {
-    HandleReplicationMessage(link, frame.body);
-  } else if (frame.type == FrameType::kActivity && is_from_shard) {
+    return HandleReplicationMessage(link, frame.body);
+  }
+  RequestControlStep();
+  if (frame.type == FrameType::kActivity && is_from_shard) {
     HandleActivityMessage(link, frame.body);
   } else if (frame.type == FrameType::kStoreRelay && is_from_shard) {
     if (!context_.store_relay.HandleMessage(link, frame.body)) {
@@ -147,12 +162,11 @@ void ShardWorker::HandleReplicationMessage(wire::Link& link, Bytes message) {
   if (const auto query = replication::ParseWitnessQuery(message)) {
     return AnswerWitnessQuery(link, id, *query);
   }
-  if (!slices_.contains(id)) {
+  if (FindHostedSlice(id) == nullptr) {
     if (const store::SliceRecord* record = FindNewestRecord(id)) AddSlice(*record);
   }
   if (HostedSlice* slice = FindHostedSlice(id)) {
-    slice->replica().HandlePeerMessage(context_.now, GetPeerReplica(link), message);
-    slice->PublishLease();
+    if (!slice->HandlePeerMessage(GetPeerReplica(link), message)) RequestControlStep();
   } else {
     context_.drops.Add(ShardDrop::kUnknownSlice);
   }
@@ -199,6 +213,7 @@ void ShardWorker::RecordForks(const store::ClusterState& state) {
 }
 
 void ShardWorker::OnLinkChange(Time /*now*/, wire::Link& link) {
+  RequestControlStep();
   if (link.GetPeer().kind != PeerKind::kRouter) return;
   context_.announcer.HandleLinkChange(link);
 }
@@ -233,6 +248,7 @@ bool ShardWorker::AdoptNewestTenants() {
 }
 
 void ShardWorker::DistributeClusterChange() {
+  RequestControlStep();
   context_.rules.SetTable(context_.cluster_state->rules);
   context_.data_path.SetTenants(context_.cluster_state->tenants);
   if (const placement::MapPointer& map = GetMap()) {
@@ -245,6 +261,7 @@ void ShardWorker::DistributeClusterChange() {
 
 void ShardWorker::HandleStoreResult(Time now, store::RequestId id,
                                     const store::TransactionResult& result) {
+  RequestControlStep();
   context_.now = now;
   if (!store_repairer_.HandleStoreResult(id)) context_.store_relay.HandleStoreResult(id, result);
 }
@@ -267,6 +284,7 @@ const store::SliceRecord* ShardWorker::FindNewestRecord(SliceId id) const {
 }
 
 void ShardWorker::AddSlice(const store::SliceRecord& record) {
+  RequestControlStep();
   slices_[record.id] = std::make_unique<HostedSlice>(context_, record, random_.Fork());
   slices_by_id_.resize(std::max<size_t>(slices_by_id_.size(), ToNumber(record.id) + 1));
   slices_by_id_[ToNumber(record.id)] = slices_[record.id].get();
@@ -281,6 +299,7 @@ ShardWorker::SliceTable::iterator ShardWorker::RemoveSlice(SliceTable::iterator 
 }
 
 void ShardWorker::Reload(const ShardConfig& config) {
+  RequestControlStep();
   context_.links.SetKeys(config.cluster_keys);
   context_.announcer.SetRouters(config.routers);
   context_.config.routers = config.routers;
@@ -320,16 +339,44 @@ Time ShardWorker::Poll(Time now, InputState input_state) {
   if (is_saturated) context_.outages.RecordOutage(now);
   context_.data_path.hosts().monitor().SetWorkerSaturated(is_saturated);
 
+  const Time tick_time = GetNextMultiple(last_control_time_, kControlInterval);
+  Time deadline = kNever;
+  if (now >= std::min(control_time_, tick_time) ||
+      std::ranges::any_of(slices_,
+                          [](const auto& entry) { return entry.second->NeedsControlStep(); })) {
+    last_control_time_ = now;
+    control_time_ = kNever;
+    const Time next_time = RunControlStep(input_state);  // It may request another.
+    control_time_ = std::min(control_time_, next_time);
+  } else {
+    deadline = std::min(FinishBatch(), tick_time);
+  }
+  Time oldest_held_arrival = kNever;
+  for (const auto& [id, slice] : slices_) {
+    oldest_held_arrival = std::min(oldest_held_arrival, slice->GetOldestHeldArrival());
+  }
+  // New flows wait for the links' datagrams, and nothing waits for most of the data path's.
+  deadline = std::min(deadline, context_.links.Flush(now));
+  return std::min({deadline, context_.data_path.Poll(now, input_state, oldest_held_arrival),
+                   std::max(control_time_, now)});
+}
+
+Time ShardWorker::FinishBatch() {
+  Time deadline = kNever;
+  for (const auto& [id, slice] : slices_) deadline = std::min(deadline, slice->FinishBatch());
+  return deadline;
+}
+
+Time ShardWorker::RunControlStep(InputState input_state) {
+  const Time now = context_.now;
   Time deadline = context_.data_path.detaches().Poll(now, [&](VmId vm) {
     for (const auto& [id, slice] : slices_) slice->slice().HandleDetach(vm);
   });
   deadline = std::min(deadline, RunSliceTimers(input_state));
-  Time oldest_held_arrival = kNever;
   for (auto entry = slices_.begin(); entry != slices_.end();) {
     HostedSlice& slice = *entry->second;
     deadline = std::min(deadline, slice.PollReplica());
     if (slice.IsRemoved()) slice.TakeHeldInput(std::bind_front(&ShardWorker::RedirectInput, this));
-    oldest_held_arrival = std::min(oldest_held_arrival, slice.GetOldestHeldArrival());
     entry = slice.CanBeDestroyed() ? RemoveSlice(entry) : std::next(entry);
   }
 
@@ -341,9 +388,9 @@ Time ShardWorker::Poll(Time now, InputState input_state) {
     deadline = std::min(deadline, store_repairer_.Poll(now, state, settings.store_retry_interval));
   }
   deadline = std::min(deadline, context_.store_relay.Poll(now, state));
-  deadline = std::min(deadline, context_.data_path.Poll(now, input_state, oldest_held_arrival));
+  context_.data_path.RunTimers(now);
   context_.peers.MaintainLinks(now - settings.lease, state);
-  return std::min(deadline, context_.links.Flush(now));
+  return deadline;
 }
 
 ShardStatus ShardWorker::GetStatus(Time now) const {

@@ -14,6 +14,10 @@ namespace shardnat::shard {
 
 // One worker thread of a shard. It keeps a HostedSlice for each slice in which it has a role, and
 // dispatches frames, store results and cluster changes to them.
+//
+// An iteration whose input was only packets, close notices and the slices' logs visits just the
+// slices that had input, and sends their output. Timers, health and reconfiguration run in a
+// control step, which follows within a few milliseconds, and at once after any other input.
 class ShardWorker final : public NodeCore, private wire::LinkHandler, private DataPath::Handler {
  public:
   using SliceTable = absl::btree_map<SliceId, std::unique_ptr<HostedSlice>>;
@@ -42,6 +46,7 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler, private Da
   void HandleUplinkChange(const UplinkMonitor& monitor) {
     context_.data_path.SetUplinkStatus(monitor.status());
     context_.uplink_report = monitor.GetReport();
+    RequestControlStep();
   }
 
   // Once `is_poll_over_budget` returns true, Poll() runs the timers of no further slice, and asks
@@ -71,8 +76,12 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler, private Da
   void OnLinkChange(Time now, wire::Link& link) override;
   void HandleInput(const SliceInput& input) override;
   void HandleVmChange(VmId vm) override;
+  const nat::SessionTable* FindSessions(SliceId id) const override;
 
-  // Returns the time of the next call.
+  void RequestControlStep() { control_time_ = Time::min(); }
+  // These three return the time of their next call.
+  Time FinishBatch();
+  Time RunControlStep(InputState input_state);
   Time RunSliceTimers(InputState input_state);
   void PassStoreResultToReplica(store::RequestId id, const store::TransactionResult& result);
   void HandleActivityMessage(wire::Link& link, Bytes message);
@@ -106,6 +115,8 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler, private Da
   absl::btree_map<SliceId, store::SliceRecord> forked_slice_records_;
   ShardStatus removed_slice_counters_;
   std::function<bool()> is_poll_over_budget_ = [] { return false; };
+  Time control_time_ = Time::min();  // Of the next control step.
+  Time last_control_time_;
   SliceId first_timer_slice_{};  // Where the next RunSliceTimers() starts.
 };
 

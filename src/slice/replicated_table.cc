@@ -142,6 +142,8 @@ void ReplicatedTable::PrefetchRecords(std::span<const Bytes> records) const {
   for (const Bytes record : records) {
     if (!record.empty() && record.front() < nat::kRecordTypeLimit) {
       session_records.push_back(record);
+    } else if (record.size() > sizeof(VmId) && record.front() == kVmLocationRecordType) {
+      context_.output.PrefetchVmLocation(LoadUnaligned<VmId>(&record[1]));
     }
   }
   nat_.applier().PrefetchRecords(session_records);

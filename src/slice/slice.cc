@@ -135,6 +135,17 @@ Time Slice::Poll(Time now, InputState input_state) {
        table_->CompactSavedRecords(now), ReleaseRetiredMemory(now), PopulateStagingMemory(now)});
 }
 
+bool Slice::FinishBatch(Time now) {
+  fast_slice_.RecordCommitTimes(now);
+  nat::SessionPublisher& publisher = table_->sessions().publisher();
+  publisher.OpenFlushedSessions();
+  return publisher.HasReleasedSessions();
+}
+
+bool Slice::NeedsPoll() const {
+  return staging_table_ || (ownership_ && ownership_->queues().HasOtherWaiters());
+}
+
 void Slice::HandleDetach(VmId vm) {
   if (ownership_) table_->nat().expiry().HandleDetach(vm);
 }

@@ -45,9 +45,14 @@ class Slice final : public replication::ReplicatedState {
   // Applies to existing sessions too. `timeouts` must be valid.
   void SetDefaultTimeouts(const nat::IdleTimeouts& timeouts);
 
-  // Call it in each iteration, after the input and before the replica sends its log. Returns the
-  // time of the next call.
+  // Call it after the input and before the replica sends its log. Returns the time of the next
+  // call.
   Time Poll(Time now, InputState input_state);
+  // Unless NeedsPoll(), this may replace Poll() in an iteration, and Poll() follow a few
+  // milliseconds later. Returns whether the next iteration must call one of them too.
+  bool FinishBatch(Time now);
+  bool NeedsPoll() const;
+  const nat::SessionTable& sessions() const { return table_->sessions(); }
   // Must precede StartOwning(). `outages` must outlive the slice.
   void SetOutageHistory(const OutageHistory& outages) { outages_ = &outages; }
   void SetDetachHistory(const nat::DetachHistory& detaches) { detaches_ = &detaches; }  // Likewise.

@@ -59,6 +59,8 @@ class SliceOutput {
   }
   // The VMs for which FindVmLocation() has a send time that a delayed packet may precede.
   virtual std::vector<VmId> ListRecentlyHeardVms() const { return {}; }
+  // Starts loading what the next method reads for `vm`.
+  virtual void PrefetchVmLocation(VmId /*vm*/) const {}
   // Takes a location from another shard, in every role. May call Slice::HandleVmChange().
   virtual void AdoptVmLocation(const tunnel::AttachmentMessage& /*location*/) {}
   // `notices` are of type tunnel::CloseNotice.

@@ -64,8 +64,8 @@ absl::Status ApplyVmLocations(Bytes bytes, SliceOutput& worker) {
   if (bytes.size() % sizeof(AttachmentMessage) != 1) {
     return MakeInvalidArgument("a record of VM locations has {} bytes", bytes.size());
   }
-  for (const auto& location : wire::DecodeRecords<AttachmentMessage>(bytes.subspan(1))) {
-    worker.AdoptVmLocation(location);
+  for (size_t offset = 1; offset < bytes.size(); offset += sizeof(AttachmentMessage)) {
+    worker.AdoptVmLocation(LoadUnaligned<AttachmentMessage>(&bytes[offset]));
   }
   return absl::OkStatus();
 }

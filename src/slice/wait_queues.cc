@@ -32,6 +32,7 @@ bool WaitQueues::PushPacket(Time now, QueueKey key, const TransitPacket& packet,
   tenant_byte_counts_[packet.header.tenant] += GetChargedSize(packet);
   free_byte_count_ -= GetChargedSize(packet);
   ++total_count_;
+  other_count_ += key.cause != WaitCause::kSessionCommit;
   arrival_times_.AddPacket(packet.header.history);
 
   Node& node = first_free_ == nullptr ? nodes_.emplace_back()
@@ -153,6 +154,7 @@ void WaitQueues::DischargeNode(Node& node) {
   tenant_byte_counts_[node.packet.header.tenant] -= GetChargedSize(node.packet);
   free_byte_count_ += GetChargedSize(node.packet);
   --total_count_;
+  other_count_ -= node.key.cause != WaitCause::kSessionCommit;
   arrival_times_.RemovePacket(node.packet.header.history);
   if (node.key.cause != WaitCause::kAdmission) return;
   const auto flow = admission_flows_.find(node.packet.GetFlow());

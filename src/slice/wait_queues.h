@@ -70,6 +70,8 @@ class WaitQueues {
                   replication::LogIndex barrier = 0);
 
   size_t GetTotalCount() const { return total_count_; }
+  // Whether a packet waits for more than the commit of its session.
+  bool HasOtherWaiters() const { return other_count_ > 0 || !deferred_tenants_.empty(); }
   uint32_t GetCount(QueueKey key) const;
   bool HasSynAwaitingAdmission(const packet::FlowKey& flow) const {
     const auto found = admission_flows_.find(flow);
@@ -168,6 +170,7 @@ class WaitQueues {
   int release_budget_ = kReleaseBudget;
   size_t free_byte_count_;
   size_t total_count_ = 0;
+  size_t other_count_ = 0;  // Of the causes other than kSessionCommit.
 };
 
 }  // namespace shardnat::slice

@@ -105,9 +105,10 @@ class WorkerPair {
         worker.Receive(now, {&datagram, 1});
       }
       worker.ReceiveFromFastPath(now, [&](Time, DataPath& path) {
-        for (; !tunnel_datagrams.empty(); tunnel_datagrams.pop_front()) {
-          path.HandleDatagram(now, now, tunnel_datagrams.front());
-        }
+        const std::deque<Buffer> buffers = std::exchange(tunnel_datagrams, {});
+        const std::vector<Bytes> datagrams(buffers.begin(), buffers.end());
+        path.PrefetchDatagrams(datagrams);
+        for (const Bytes datagram : datagrams) path.HandleDatagram(now, now, datagram);
       });
       const auto read_first_packets = [&](size_t max_count) {
         const size_t count = std::min(max_count, first_packets.size());
