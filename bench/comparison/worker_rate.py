@@ -20,11 +20,12 @@ FLOW_COUNT = 8000
 QUEUE_COUNT = 4
 SESSION_CAP = 10_000_000
 FIRST_RATE_PER_WORKER = 25_000
-RATE_FACTOR = 1.3
-# The load is this far above the last completed rate, which keeps the workers saturated.
-EXCESS_FACTOR = 1.1
-# Longer than timeouts.tcp_closed, so that sessions end as fast as they start.
+# The load is this far above the best rate so far, which keeps the workers saturated.
+EXCESS_FACTOR = 1.2
+# After the best rate has stopped rising. It is longer than timeouts.tcp_closed, so that sessions
+# end as fast as they start.
 WARMUP_SECONDS = 12
+MIN_RISE_FACTOR = 1.1
 MEASURED_SECONDS = 5
 
 
@@ -70,15 +71,16 @@ def measure_worker_rate(options: ClusterOptions) -> Figures:
     """A `busy_fraction` below 1 shows that something other than the workers was the limit."""
     with open_testbed() as testbed:
         rig, workers = _start_rig(testbed, options)
-        offered_rate = float(FIRST_RATE_PER_WORKER * len(workers))
-        while (rate := measure_rate(rig, CONNECTIONS, offered_rate).rate) > 0.9 * offered_rate:
-            offered_rate *= RATE_FACTOR
+        best_rate = float(FIRST_RATE_PER_WORKER * len(workers))
         end_time = time.monotonic() + WARMUP_SECONDS
         while time.monotonic() < end_time:
-            rate = measure_rate(rig, CONNECTIONS, EXCESS_FACTOR * rate, seconds=3).rate
+            rate = measure_rate(rig, CONNECTIONS, EXCESS_FACTOR * best_rate).rate
+            if rate > MIN_RISE_FACTOR * best_rate:
+                end_time = time.monotonic() + WARMUP_SECONDS
+            best_rate = max(best_rate, rate)
         logging.debug("measuring")
         start_seconds = _read_cpu_seconds(workers)
-        result = measure_rate(rig, CONNECTIONS, EXCESS_FACTOR * rate, MEASURED_SECONDS)
+        result = measure_rate(rig, CONNECTIONS, EXCESS_FACTOR * best_rate, MEASURED_SECONDS)
         cpu_seconds = _read_cpu_seconds(workers) - start_seconds
         return {"per_shard": result.rate / options.shard_count,
                 "per_worker_cpu_second": result.count / cpu_seconds,
