@@ -53,10 +53,11 @@ void RecordLog::AppendTo(Chain& chain, Time time, Bytes bytes) {
   chain.state += 2;
 }
 
-bool RecordLog::IsRewriteDue() const {
+bool RecordLog::IsRewriteDue(size_t extra_byte_count) const {
   constexpr size_t kMinGrowthBlockCount = 4;
-  return !rewrite_ &&
-         current_.blocks.size() > rewritten_block_count_ * 3 / 2 + kMinGrowthBlockCount;
+  return !rewrite_ && current_.blocks.size() > rewritten_block_count_ * 3 / 2 +
+                                                   kMinGrowthBlockCount +
+                                                   extra_byte_count / sizeof(Block);
 }
 
 void RecordLog::StartRewrite() {

@@ -27,8 +27,8 @@ class RecordLog {
   // `bytes` are 1 to kMaxRecordSize. During a rewrite, both logs get the record.
   void AppendRecord(Time time, Bytes bytes);
 
-  // Whether the log has grown by half since its last rewrite.
-  bool IsRewriteDue() const;
+  // Whether the log has grown by half, plus `extra_byte_count`, since its last rewrite.
+  bool IsRewriteDue(size_t extra_byte_count = 0) const;
   void StartRewrite();
   void AppendToRewrite(Time time, Bytes bytes) { AppendTo(*rewrite_, time, bytes); }
   // Replaces the log with the rewrite, in one store.

@@ -29,7 +29,6 @@ std::vector<VmId> SessionStore::ListVms() const {
   std::vector<VmId> vms;
   vms.reserve(vms_.size());
   for (const auto& [vm, usage] : vms_) vms.push_back(vm);
-  std::ranges::sort(vms);
   return vms;
 }
 

@@ -51,7 +51,7 @@ class SessionStore {
   // Sessions in any status.
   uint32_t GetSessionCount() const { return session_count_; }
   uint32_t CountSessions(VmId vm) const;
-  std::vector<VmId> ListVms() const;  // Those that have a session, sorted.
+  std::vector<VmId> ListVms() const;  // Those that have a session, in any order.
   // Every session's id is below this limit, which never decreases.
   SessionId GetIdLimit() const { return id_limit_; }
   // Returns null if `id` is not in use.

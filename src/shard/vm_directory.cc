@@ -221,7 +221,6 @@ std::vector<VmId> VmDirectory::ListVmsHeardSince(Time min_time) const {
   for (const auto& [vm, entry] : entries_) {
     if (entry.clock && entry.clock->clock.GetAdvanceTime() >= min_time) vms.push_back(vm);
   }
-  std::ranges::sort(vms);
   return vms;
 }
 

@@ -58,7 +58,7 @@ class VmDirectory {
   // For a packet that has waited or has come from another shard. It is 0 if the VM has moved on, or
   // if `send_time` is.
   Duration GetMinAge(Time now, VmId vm, uint32_t move_counter, tunnel::CoarseTime send_time) const;
-  // The VMs whose hosts' clocks were seen to advance at `min_time` or later, in ascending order.
+  // The VMs whose hosts' clocks were seen to advance at `min_time` or later, in any order.
   std::vector<VmId> ListVmsHeardSince(Time min_time) const;
 
   // Forgets each VM that has no record and has not been observed since the previous call, unless it

@@ -94,7 +94,9 @@ void ReplicatedTable::SaveRecord(Time now, Bytes record) {
 
 Time ReplicatedTable::CompactSavedRecords(Time now) {
   constexpr int kChunksPerStep = 4;
-  if (saved_records_.IsRewriteDue()) {
+  // Each close notice adds a record, so a busy slice would otherwise rewrite all the time.
+  constexpr size_t kExtraBytesPerSession = 16;
+  if (saved_records_.IsRewriteDue(kExtraBytesPerSession * sessions().GetSessionCount())) {
     saved_records_.StartRewrite();
     compaction_ =
         std::make_unique<TableSnapshotReader>(*this, context_.output, /*includes_sessions=*/false);

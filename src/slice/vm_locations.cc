@@ -1,6 +1,7 @@
 #include "slice/vm_locations.h"
 
 #include <algorithm>
+#include <boost/sort/spreadsort/integer_sort.hpp>
 
 #include "slice/log_records.h"
 #include "wire/records.h"
@@ -16,6 +17,7 @@ constexpr size_t kMaxVmsPerChunk = replication::kMaxRecordSize / sizeof(Attachme
 size_t WriteLocations(const SliceOutput& worker, std::span<const VmId> vms, MutableBytes output) {
   output.front() = kVmLocationRecordType;
   size_t size = 1;
+  for (const VmId vm : vms) worker.PrefetchVmLocation(vm);
   for (const VmId vm : vms) {
     if (const std::optional<AttachmentMessage> location = worker.FindVmLocation(vm)) {
       SHARDNAT_CHECK(size + sizeof(*location) <= output.size());
@@ -55,7 +57,9 @@ replication::LogIndex LogVmLocation(const SliceOutput& worker, VmId vm, replicat
 std::unique_ptr<replication::SnapshotReader> StartVmLocationSnapshot(const SliceOutput& worker,
                                                                      std::vector<VmId> vms) {
   std::ranges::copy(worker.ListRecentlyHeardVms(), std::back_inserter(vms));
-  std::ranges::sort(vms);
+  // A comparison sort of 40,000 VMs would stall the worker for milliseconds.
+  boost::sort::spreadsort::integer_sort(
+      vms.begin(), vms.end(), [](VmId vm, unsigned shift) { return ToNumber(vm) >> shift; });
   vms.erase(std::ranges::unique(vms).begin(), vms.end());
   return std::make_unique<VmLocationReader>(worker, std::move(vms));
 }
