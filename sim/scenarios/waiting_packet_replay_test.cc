@@ -50,9 +50,12 @@ TEST(WaitingPacketReplayTest, PacketThatWaitedForTheOwnershipIsReplayed) {
   ASSERT_TRUE(sim.WaitForRole(kShardB, replication::Role::kOwner));
   sim.RunFor(kWaitDuration);
   ASSERT_FALSE(flow.is_established);
+  // The cut may have caused a copy of the old flow's SYN.
+  const uint64_t earlier_count =
+      sim.cluster().GetCounter(kAllShards, "shard.dropped.unusable_copy");
   sim.cluster().KillProcess(kShardB);
   sim.RunFor(1s);
-  EXPECT_EQ(sim.cluster().GetCounter(kAllShards, "shard.dropped.unusable_copy"), 1);
+  EXPECT_EQ(sim.cluster().GetCounter(kAllShards, "shard.dropped.unusable_copy"), earlier_count + 1);
 }
 
 }  // namespace
