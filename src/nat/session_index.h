@@ -114,7 +114,9 @@ class IndexKey {
 #pragma GCC unroll 15
     for (uint32_t position = 0; position < 15; ++position) {
       const uint64_t difference = (tunnel::LoadShared(bucket.slots[position]) ^ hash_) >> 24;
-      const uint64_t is_match = tunnel::HideValue(difference - 1) >> 63;
+      // Hidden, or the compiler emits `x s>> 63 & constant`, at which Linux 6.18.44 forks its
+      // state.
+      const uint64_t is_match = tunnel::HideValue(tunnel::HideValue(difference - 1) >> 63);
       positions = positions << 4 * is_match | (position + 1) * is_match;
     }
 #else
