@@ -156,6 +156,12 @@ size_t CountSessionsAfterLateSyn(Duration delay, bool has_crash) {
   Options options;
   options.shard.slice.nat.timeouts.tcp_closed = 300ms;
   OwnershipScenario sim(options);
+  // The buddy's last reading of the host's clock comes with this first session of the VM.
+  Selector hellos_to_buddy = SelectMessages(tunnel::MessageType::kHello);
+  hellos_to_buddy.to = {kShardB};
+  sim.network().DropMessages(hellos_to_buddy);
+  sim.ConnectFlow(sim.MakeFlowSpec());
+  sim.RunFor(200ms);
   const auto rule = HoldSynOfAResetConnection(sim);
   sim.RunFor(delay - 100ms);
   // No message of the VM tells the next owner that the SYN is old.
@@ -166,7 +172,7 @@ size_t CountSessionsAfterLateSyn(Duration delay, bool has_crash) {
   sim.RunFor(10ms);
   sim.network().RemoveRule(messages);
   sim.RunFor(2 * nat::IdleTimeouts().tcp_opening);
-  return CountAllSessions(sim);
+  return CountAllSessions(sim) - 1;
 }
 
 TEST(CloseNoticeTest, SynThatArrivesAfterItsNoticeLeavesNoSession) {

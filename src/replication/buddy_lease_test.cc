@@ -109,11 +109,23 @@ TEST_F(BuddyLeaseTest, ReadOfTheStoreRenewsNoLeaseOfABuddy) {
 }
 
 // The buddy's acks renew no lease of the owner while a silent learner may be the recorded buddy.
-TEST_F(BuddyLeaseTest, GrantEndsWithTheLeaseOfTheOwner) {
+TEST_F(BuddyLeaseTest, GrantEndsWithTheLeaseThatASilentLearnerLimits) {
   DropMessagesTo(kShardB);  // The proposal then names no outgoing buddy.
   GetFaults(kShardA).is_cut_at_next_write = GetFaults(kShardB).is_cut_from_store = true;
   ASSERT_TRUE(RunUntil(1s, [&] { return !delayed_writes().empty(); }));
   DropMessages([](int, int receiver, const Message&) { return receiver > kShardB; });
+  ASSERT_TRUE(RunUntil(kSettings.lease, [&] { return !IsTranslating(kShardA); }));
+  EXPECT_LE(GetEndTime(kShardB), now());
+}
+
+// Acks request grants, but renew no lease of the owner while the buddy lacks its record.
+TEST_F(BuddyLeaseTest, GrantEndsWithTheLeaseOfTheOwner) {
+  DropAll<Offer>();
+  store::SliceRecord record = GetStoredRecord();
+  ++record.generation;
+  WriteRecord(record);
+  RunFor(10 * kStep);
+  FreezeRecord();
   ASSERT_TRUE(RunUntil(kSettings.lease, [&] { return !IsTranslating(kShardA); }));
   EXPECT_LE(GetEndTime(kShardB), now());
 }
