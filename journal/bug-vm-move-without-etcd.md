@@ -17,6 +17,6 @@ A buddy relays it to the owner. An owner with a session of the VM logs the locat
 
 **Cost.** One datagram to each slice and one back for each attachment, also after an agent's restart, at up to 2,560 a second for each host.
 A silent slice gets one a second for each unacknowledged attachment. Shards of 0.5.0 never acknowledge, so from the fourth pass on a host sends at most 160 a second.
-The load generators do not announce their VMs, which never move.
+The benchmarks' generator does not announce its VMs, which never move. [Limits of scale](limits-of-scale.md) has what remains of this cost.
 
 **Tests.** `test_move_reaches_a_shard_that_is_cut_from_etcd`, `VmLocationTest.HostRepeatsALostAnnouncement`, `AttachmentAnnouncerTest.LimitsTheRateToSlicesThatNeverAcknowledge`.

@@ -125,6 +125,29 @@ TEST(RouterShareTest, OneSlowRouteOfManyDoesNotMoveTheHostsToOneRouter) {
             1);
 }
 
+TEST(AnnouncementTest, AddedShardGetsNoAnnouncementOfTheVmsThatWereAttached) {
+  Simulation simulation({.host_count = 10, .tenant_count = 10});
+  simulation.RunFor(1s);
+  const auto is_announcement = [](const Message& message) {
+    const auto header = tunnel::ReadHeader<tunnel::AttachedHeader>(message.datagram);
+    return header && header->hop.type == tunnel::Type::kHostMessage &&
+           header->stamp.message_type == tunnel::MessageType::kAnnouncement;
+  };
+  const Selector selector{.from = {kAllHosts}, .filter = is_announcement};
+  EXPECT_EQ(CountDatagrams(simulation, selector,
+                           [&] {
+                             simulation.administrator().AddShards();
+                             simulation.RunFor(5s);
+                           }),
+            0);
+  EXPECT_EQ(CountDatagrams(simulation, selector,
+                           [&] {
+                             simulation.cluster().MoveVm(simulation.GetVm(), Node::Host(1));
+                             simulation.RunFor(1s);
+                           }),
+            5);
+}
+
 bool IsReferralMessage(const Message& message) {
   return std::ranges::any_of(ParseFrames(message.datagram), [](const Frame& frame) {
     return frame.type == FrameType::kSliceMessage &&

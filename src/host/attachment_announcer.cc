@@ -21,12 +21,13 @@ void AttachmentAnnouncer::StartAnnouncing(VmId vm) {
   due_time_ = Time::min();
 }
 
-void AttachmentAnnouncer::HandleAck(VmId vm, SliceId slice) {
+void AttachmentAnnouncer::HandleAck(VmId vm, SliceId slice, MapVersion map_version) {
   const auto entry = announcements_.find(vm);
   if (entry == announcements_.end()) return;
   std::vector<bool>& is_acknowledged = entry->second.is_acknowledged;
   is_acknowledged.resize(std::max<size_t>(is_acknowledged.size(), ToNumber(slice) + 1));
   is_acknowledged[ToNumber(slice)] = true;
+  entry->second.max_map_version = std::max(entry->second.max_map_version, map_version);
 }
 
 Time AttachmentAnnouncer::Poll(Time now, const placement::MapPointer& map,
@@ -72,7 +73,9 @@ Time AttachmentAnnouncer::Poll(Time now, const placement::MapPointer& map,
     announcement.next_slice_index = 0;
     announcement.due_time =
         now + std::min(++announcement.pass_count * kRetryIntervalStep, kMaxRetryInterval);
-    if (std::ranges::all_of(slices, has_acknowledged)) announcement.due_time = kNever;
+    if (!std::ranges::all_of(slices, has_acknowledged)) continue;
+    announcement.due_time = kNever;
+    if (announcement.max_map_version <= map->version()) announcements_.erase(vm);
   }
 
   due_time_ = kNever;

@@ -10,13 +10,17 @@
 namespace shardnat::host {
 
 // Announces each new attachment to every slice until that slice acknowledges it, because any slice
-// may have a session of the VM from an earlier attachment. That includes the slices of later maps,
-// since the host's map may be stale. See journal/bug-vm-move-without-etcd.md.
+// may have a session of the VM from an earlier attachment. See journal/bug-vm-move-without-etcd.md.
+//
+// The host's map may be stale, and lack such a slice. But a slice admits no flow before the
+// previous holders have its map, so their acknowledgments then name a newer version. If none does,
+// later slices need no announcement.
 class AttachmentAnnouncer {
  public:
   void StartAnnouncing(VmId vm);
   void StopAnnouncing(VmId vm) { announcements_.erase(vm); }
-  void HandleAck(VmId vm, SliceId slice);
+  // `map_version` is that of the slice's owner.
+  void HandleAck(VmId vm, SliceId slice, MapVersion map_version);
 
   // Calls `send` for the announcements that are due, within a rate limit. Returns the time of the
   // next call.
@@ -27,6 +31,7 @@ class AttachmentAnnouncer {
   struct Announcement {
     std::vector<bool> is_acknowledged;  // By slice id.
     Time due_time = Time::min();        // kNever once all slices of the map have acknowledged it.
+    MapVersion max_map_version = 0;     // Of the acknowledgments.
     int pass_count = 0;                 // Of complete passes over the map's slices.
     size_t next_slice_index = 0;        // In the current pass.
   };

@@ -26,17 +26,26 @@ class AttachmentAnnouncerTest : public testing::Test {
     for (const Time end_time = now_ + duration; now_ < end_time; now_ += 5ms) {
       announcer_.Poll(now_, map, [&](VmId vm, SliceId slice) {
         slices.push_back(slice);
-        if (sends_acks) announcer_.HandleAck(vm, slice);
+        if (sends_acks)
+          announcer_.HandleAck(vm, slice, std::max(map->version(), shards_map_version_));
       });
     }
     return slices;
   }
 
   Time now_;
+  MapVersion shards_map_version_ = 0;
   AttachmentAnnouncer announcer_;
 };
 
-TEST_F(AttachmentAnnouncerTest, AnnouncesToTheSlicesThatALaterMapAdds) {
+TEST_F(AttachmentAnnouncerTest, SlicesThatAreAddedLaterGetNoAnnouncement) {
+  announcer_.StartAnnouncing(VmId{1});
+  EXPECT_EQ(PollFor(10s, MakeMap(1, 2), /*sends_acks=*/true).size(), 2);
+  EXPECT_THAT(PollFor(10s, MakeMap(2, 3), /*sends_acks=*/true), IsEmpty());
+}
+
+TEST_F(AttachmentAnnouncerTest, AnnouncesToTheSlicesThatAStaleMapLacks) {
+  shards_map_version_ = 2;
   announcer_.StartAnnouncing(VmId{1});
   EXPECT_THAT(PollFor(10s, MakeMap(1, 2), /*sends_acks=*/true),
               ElementsAre(SliceId{0}, SliceId{1}));

@@ -294,7 +294,8 @@ void HostAgent::HandleMessage(Time now, const AttachedVm& vm, const AttachedHead
     if (vm.state == AttachmentState::kAccepted && vm.keys) paths_.SetProbeKey(*vm.keys);
   } else if (type == MessageType::kAnnouncementAck && message.size() == sizeof(SliceId)) {
     if (vm.keys && vm.keys->id == header.attachment) {
-      announcer_.HandleAck(vm.token.vm, LoadUnaligned<SliceId>(message.data()));
+      announcer_.HandleAck(vm.token.vm, LoadUnaligned<SliceId>(message.data()),
+                           header.stamp.map_version);
     }
   } else if (type == MessageType::kMapChunk) {
     if (!maps_.HandleChunk(message)) return;

@@ -1,0 +1,56 @@
+# What grew faster than the load
+
+S is the number of shards, R of routers, H of hosts and V of VMs. The counts are those of `sim/scale/growth_test.cc` and `HostMonitorTest`, with and without each change.
+
+| What | Before | Now | Price |
+|---|---|---|---|
+| A router's probes, 63 busy shards | 63,000/s on one thread | Under 17,000/s at any size | A failure is noticed up to 1 ms later for each 16 next hops. At 63 shards the longest delay stays within 10 ms |
+| A host's probes, 16 routers, echoes of 8 to 20 ms | 5,000/s, idle or not | Under 64/s idle and 140/s busy | Up to 25 ms more to notice a failure, on such a path or with no traffic |
+| A worker's probes, 20,000 busy hosts | 30,000/s | 10,000/s | A cut from one host lasts up to 2.3 s, not 1 s. Unchanged up to 2,000 busy hosts |
+| Port queries of a slice, 128 slices | 537 messages a second | Under 160 at any size | Ports that become free on only a few slices are found in their turn: within 4 s at 64 shards, 16 s at 256 |
+| Announcements at `shard add` | 4 V to one worker | None | |
+| Pings at the border router, 3 shards and a router | 80/s; 1,040/s at the brief's size | Under 10/s; about one for each node | A gateway that stops answering only pings is noticed up to 1 s later |
+
+## Hosts' probes sustained themselves
+
+No study had predicted this one. With 64 shards on separate machines and no load, each router answered 765,000 probes a second and changed 8,000 routes a second.
+
+An echo that is later than the mean made a host probe all routers every 3 ms, as witnesses. With jitter above 3 ms, one of those 16 echoes is always late too.
+Two routers bound that at 667 probes a second for each host, so the runs with 8 shards had hidden it.
+
+| Option | Result |
+|---|---|
+| Witnesses take turns | By calculation still self-sustaining, only at a lower rate |
+| An allowance of four deviations, and 25 ms for a next hop with nothing unconfirmed | **Chosen**, for hosts |
+| The same for routers | `OnlyRouterOfAHostRecoversOnANearlyFullLink` was disrupted for 20 ms. Turns bound a router's rate anyway |
+
+The same run showed 12 of 16 routers as impaired by some slow route, and all hosts prefer the other four. A host now ignores unhealthy routes below an eighth of a router's, which the detour carries.
+
+## A router's probes
+
+More probing threads would keep the cost, which was 18% of the packets at 64 shards and 70% at 256. So next hops take turns, 16 in each interval, and one that has missed an interval is probed in each.
+The turns are staggered, because a miss counts only in an interval in which another next hop answers.
+
+## Probes of hosts
+
+Without evidence in the data packets, a bound of 3 s on a cut between one shard and one host needs a message for each busy pair about every 2 s. So this rate still grows with H from 5,300 hosts on.
+Only an acknowledgment in the tunnel's header would remove it. Counting just the busy hosts, with no floor from all hosts, is unstable by calculation: with sparse traffic few are pending, and each delivery draws a probe.
+
+## Pings
+
+| Option | Why not |
+|---|---|
+| Ping less often in a large cluster | Slower verdicts at the brief's size, and shards would notice a common outage at different times and hand slices over |
+| A packet from the node's own address to itself, as in BFD's echo | The kernel drops it as a martian, and some machines log each |
+| A setting for reflected probes | The default would keep the limit |
+| **A packet from a public address to the node, beside the ping** | Chosen. It passes the source filters that tenants' packets pass |
+
+Pings stay the only basis of a verdict: they are all back from the first loss of either kind, and a gateway that reflects nothing sees no change. Only Linux has been the gateway.
+
+## Announcements
+
+A slice that a later map adds can have a session of an earlier attachment only if it admitted one before the announcements ended. It then had asked the previous holders under its map,
+so their acknowledgments name that version. If none names a newer one, the host is done.
+
+**Still open:** each attachment, agent restart and key refresh costs 4 S announcements. At 100 attachments a second that is a constant 400 a second for each shard, but a restart of all agents at once sends 4 S V.
+A first attachment needs none, yet a token does not say that it is the first, because move counters come from the clock. A flag in the token, and one in the host's pinned table for a finished announcement, would leave only moves and key refreshes.
