@@ -20,7 +20,7 @@ In both, the segments equal those of a connection in the opposite state, so no f
 | Any RST only suspects, and the probe alone decides | A stateful firewall is silent about a closed socket, so each of its aborts leaks |
 | **The rule stays, and probes correct it in both directions** | Chosen |
 
-A probe is a TCP keepalive that the agent writes into the VM. It does so after a RST, after the VM's FIN, in a handshake, and while data is unacknowledged.
+A probe is a TCP keepalive that the agent writes into the VM. It does so after a RST, after a FIN, in a handshake, and while data is unacknowledged.
 **Only the VM's ACK keeps a connection, and only the server's RST ends one.** If the VM sends no ACK, the server is probed too, because a connection whose server
 has no socket is dead whatever the VM does. That RST is confirmed by two more probes of the VM, like any other.
 
@@ -45,6 +45,17 @@ The first version consumed the VM's next pure ACK however late it came. A scenar
 
 It also let the VM's RST close, on the argument that the server's next segment would get the same answer. A churn of 1,006,448 connections disproved that: a container's
 conntrack rejected a probe after a reused tuple's handshake, and accepted the container's own data 15 s later. With default timeouts the probe would have ended that connection.
+
+## Churn
+
+A model tester's workload, on four VMs: plain, lossy, masquerading, and behind a stateful firewall. Leftovers are counted 4 to 5 minutes after the last close.
+
+| Timeouts and faults | Connections | Leftovers before probes | With probes | Their causes |
+|---|---|---|---|---|
+| Short; all | 1,006,448 | 62 | 4 | Three RSTs lost inside a stopped agent, which then carried the packets. One server that had acknowledged only the SYN was not probed |
+| Default; none of agents | 1,004,887 | 110, with such faults | 4 | Three such servers, which are now probed once a SYN cookie has expired. One socket vanished after the server's FIN, which now counts as unfinished |
+
+The runs before probes waited only 12 s, so some of their leftovers still had a socket.
 
 ## What stays undecidable
 

@@ -29,6 +29,7 @@ constexpr Duration kEntryExtension = 60s;
 constexpr uint8_t kConfirmingProbeCount = 2;
 constexpr Duration kMaxProbeDelay = 2500ms;
 constexpr uint8_t kMaxProbeCount = 24;
+constexpr Duration kMaxSynCookieAge = 128s;
 // No packet marks an entry that has come to need a probe, so each is checked at this multiple of
 // the probe delay.
 constexpr int kRecheckFactor = 16;
@@ -176,7 +177,8 @@ Time FlowScanner::CheckProbe(Time now, FlowSnapshot& entry, const tunnel::FlowTi
   };
   if (now >= get_probe_time()) {
     // Only the remote endpoint can tell if the VM is silent. Its probes refresh the session.
-    probes.awaits_remote = probes.awaits_vm && entry.tcp.CanProbeRemote() &&
+    probes.awaits_remote = probes.awaits_vm &&
+                           entry.tcp.CanProbeRemote(now - packet_time > kMaxSynCookieAge) &&
                            now - packet_time < timeouts.tcp_established_ms * 1ms / 4;
     probes.awaits_vm = true;
     probes.last_time = ToCoarseTime(now);

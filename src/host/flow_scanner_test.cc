@@ -216,13 +216,16 @@ TEST_F(FlowScannerTest, CloseWithTwoFinsNeedsNoProbe) {
   EXPECT_TRUE(vm_probes_.empty());
 }
 
-// Its next segment would restore the entry of a NAT in the VM, which answers a probe with a RST.
-TEST_F(FlowScannerTest, SocketThatAwaitsNothingGetsNoProbe) {
+// The VM's conntrack has forgotten the connection, and drops its FIN.
+TEST_F(FlowScannerTest, SocketThatVanishesAfterTheServersFinEnds) {
   OpenConnection();
   DeliverSegment({500, 501, 100, 0, tcp::kFin | tcp::kAck});
   SendSegment({100, 100, 501, 0, tcp::kAck});
-  RunFor(700s);
-  EXPECT_TRUE(vm_probes_.empty());
+  vm_answer_ = {100, 100, 501, 0, tcp::kAck};
+  remote_answer_ = {501, 501, 0, 0, tcp::kRst};
+  EXPECT_TRUE(RunFor(30s).empty());
+  vm_answer_.reset();
+  EXPECT_FALSE(RunFor(60s).empty());
 }
 
 TEST_F(FlowScannerTest, OrphanThatTimesOutEndsIfItsServerHasNoSocket) {
@@ -274,12 +277,17 @@ TEST_F(FlowScannerTest, SilenceEndsNoEstablishedConnection) {
   EXPECT_EQ(remote_probes_.size(), 4);  // Each refreshes the session, so they stop early.
 }
 
-TEST_F(FlowScannerTest, ServerThatMayUseSynCookiesGetsNoProbe) {
+TEST_F(FlowScannerTest, ServerGetsNoProbeWhileASynCookieMayBeValid) {
+  tunnel::FlowTimeouts timeouts = kTimeouts;
+  timeouts.tcp_established_ms = 8'400'000;
+  scanner_->SetTimeouts(attachment_, timeouts);
   OpenConnection();
   SendSegment({100, 110, 500, 0, tcp::kAck});
   RunFor(100s);
   EXPECT_FALSE(vm_probes_.empty());
   EXPECT_TRUE(remote_probes_.empty());
+  remote_answer_ = {500, 500, 0, 0, tcp::kRst};
+  EXPECT_FALSE(RunFor(70s).empty());
 }
 
 TEST_F(FlowScannerTest, LoneSynAckThatTheVmIgnoresIsAnAbandonedConnect) {

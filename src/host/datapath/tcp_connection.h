@@ -182,13 +182,13 @@ class TcpConnection {
   // Whether the VM's socket may have ended, or survived a RST, without a segment that shows it.
   bool NeedsProbe() const {
     return is_confirmed_ && !AreBothFinsAcked() &&
-           (has_seen_reset_ || has_vm_fin_ || is_syn_pending_ || !has_vm_acked_ ||
-            remote_ack_ != vm_end_ || highest_end_ != vm_ack_);
+           (has_seen_reset_ || has_vm_fin_ || has_remote_fin_ || is_syn_pending_ ||
+            !has_vm_acked_ || remote_ack_ != vm_end_ || highest_end_ != vm_ack_);
   }
   // A server that may have no socket yet could take a probe for the ACK of a SYN cookie.
-  bool CanProbeRemote() const {
+  bool CanProbeRemote(bool has_cookie_expired) const {
     return has_vm_acked_ && !is_syn_pending_ && !IsClosed() &&
-           (!has_syn_ || !FollowsSyn(remote_ack_) || has_remote_sent_data_);
+           (has_cookie_expired || !has_syn_ || !FollowsSyn(remote_ack_) || has_remote_sent_data_);
   }
   bool IsClosed() const {
     return is_refused_ || IsResetByRemote() || IsResetByVm() || AreBothFinsAcked();
