@@ -29,6 +29,13 @@ absl::Status CheckValue(const Field& field, const json& value) {
       }
       return MakeInvalidArgument("{} must be a string of at most {} bytes without NUL", field.name,
                                  kMaxStringSize);
+    case Type::kStrings:
+      if (!value.is_array())
+        return MakeInvalidArgument("{} must be an array of strings", field.name);
+      for (const json& item : value) {
+        RETURN_IF_ERROR(CheckValue({"each item of " + field.name, Type::kString}, item));
+      }
+      return absl::OkStatus();
     case Type::kInteger:
       if (value.is_number_unsigned() && is_in_range(value.get<uint64_t>())) return absl::OkStatus();
       return MakeInvalidArgument("{} must be an integer from {} to {}", field.name, field.minimum,

@@ -13,7 +13,7 @@
 
 namespace shardnat::api {
 
-// The last three occur only in responses.
+// The last two occur only in responses.
 enum class Type : uint8_t { kString, kInteger, kNumber, kBoolean, kStrings, kCounters, kObjects };
 
 enum class Presence : uint8_t {

@@ -1,8 +1,8 @@
 // /v1/vms: the VMs that have a record in etcd.
 
+#include "admin/vm_device_json.h"
 #include "api/backend.h"
 #include "api/paging.h"
-#include "io/network_interface.h"
 #include "operations/vm_attach.h"
 
 namespace shardnat::api {
@@ -47,12 +47,11 @@ absl::StatusOr<Reply> HandleGetVm(const Call& call) {
 }
 
 absl::StatusOr<Reply> HandlePutVm(const Call& call) {
-  config::VmConfig vm{{{call.arguments.at("id"), call.arguments.at("tenant")}},
-                      {call.arguments.at("device"), call.arguments.value("network_namespace", "")}};
+  config::VmConfig vm{{{call.arguments.at("id"), call.arguments.at("tenant")}}};
   const wire::Attachment& attachment = vm.attachment;
   RETURN_IF_ERROR(call.Parse("address", ParseIpv4Address, vm.attachment.inside_address));
   RETURN_IF_ERROR(call.Parse("host", ParseHostId, vm.attachment.host));
-  RETURN_IF_ERROR(io::ValidateInterfaceName(vm.device.name));
+  ASSIGN_OR_RETURN(vm.device, admin::ParseVmDevice(call.arguments));
   if (!call.backend.GetClient().IsKnownNode(ToString(attachment.host))) {
     return MakeInvalidArgument("host: {} has not registered, and operator.toml does not list it",
                                ToString(attachment.host));
@@ -97,9 +96,15 @@ std::vector<Route> ListVmRoutes() {
       {tenant,
        address,
        host,
-       {"device", Type::kString, "The TUN device, which the host agent creates if it is missing."},
+       {"tap", Type::kString, "The hypervisor's TAP or veth device, which must exist.",
+        Presence::kOptional},
+       {"local_prefixes", Type::kStrings,
+        "With tap: the destinations that go on to the host's own switch.", Presence::kOptional},
+       {"device", Type::kString,
+        "Instead of tap: a TUN device, which the host agent creates if it is missing.",
+        Presence::kOptional},
        {"network_namespace", Type::kString,
-        "The device's namespace on the host, such as /run/netns/NAME.", Presence::kOptional}}};
+        "The TUN device's namespace on the host, such as /run/netns/NAME.", Presence::kOptional}}};
   return {
       {.method = "GET",
        .path = "/v1/vms",

@@ -79,7 +79,7 @@ absl::Status AttachVms(const Manifest& manifest, operations::OperatorClient& cli
   return os::RunInParallel(vms.size(), [&](size_t index) {
     const Vm& vm = vms[index];
     return AttachVm(client,
-                    {{{vm.id, vm.tenant, vm.address, vm.host}}, {"eth0", vm.network_namespace}})
+                    {{{vm.id, vm.tenant, vm.address, vm.host}}, {{"eth0", vm.network_namespace}}})
         .status();
   });
 }

@@ -60,8 +60,7 @@ absl::StatusOr<HostConfig> LoadHostConfig(const Source& source) {
 }
 
 VmConfig ReadVm(TomlReader& reader, const std::string& key_prefix) {
-  reader.Require(key_prefix + "device");
-  VmConfig vm = {.device = ReadDeviceLocation(reader, key_prefix)};
+  VmConfig vm = {.device = ReadVmDevice(reader, key_prefix)};
   reader.Read(reader.Require(key_prefix + "attachment"), vm.attachment, tunnel::ParseToken);
   return vm;
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "config/node_config.h"
+#include "config/vm_device.h"
 #include "host/host_config.h"
 #include "tunnel/attachment_token.h"
 
@@ -12,7 +13,7 @@ namespace shardnat::config {
 
 struct VmConfig {
   tunnel::AttachmentToken attachment;
-  DeviceLocation device;
+  VmDeviceConfig device;
 
   bool operator==(const VmConfig&) const = default;
 };

@@ -41,9 +41,17 @@ absl::Status VmChanges::Save(os::StateFile& file) const {
   toml::array tables;
   for (const auto& [id, change] : changes_) {
     toml::table table{{"attachment", tunnel::FormatToken(change.vm.attachment)},
-                      {"device", change.vm.device.name},
-                      {"network_namespace", change.vm.device.network_namespace.string()},
                       {"detached", change.is_detached}};
+    const VmDeviceFields fields = FormatVmDevice(change.vm.device);
+    if (change.vm.device.is_tap) {
+      toml::array prefixes;
+      for (const std::string& prefix : fields.local_prefixes) prefixes.push_back(prefix);
+      table.insert("tap", fields.tap);
+      table.insert("local_prefixes", std::move(prefixes));
+    } else {
+      table.insert("device", fields.device);
+      table.insert("network_namespace", fields.network_namespace);
+    }
     if (change.is_configured) table.insert("configured", true);
     tables.push_back(std::move(table));
   }

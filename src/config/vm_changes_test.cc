@@ -16,7 +16,7 @@ VmConfig MakeVm(uint64_t id, uint32_t move_counter = 0) {
             .tenant = TenantId{1},
             .inside_address = {0x0a000002},
             .move_counter = move_counter}},
-          {"eth0", fmt::format("/run/netns/vm '{}\"", id)}};
+          {{"eth0", fmt::format("/run/netns/vm '{}\"", id)}}};
 }
 
 TEST(VmChangesTest, ChangesSurviveARestart) {
@@ -32,6 +32,20 @@ TEST(VmChangesTest, ChangesSurviveARestart) {
   ASSERT_TRUE(changes.AttachVm(MakeVm(3), configured).ok());
   ASSERT_TRUE(changes.Save(file).ok());
   EXPECT_THAT(VmChanges::Load(path).value().ApplyTo(configured), ElementsAre(MakeVm(2), MakeVm(3)));
+}
+
+TEST(VmChangesTest, TapDeviceSurvivesARestart) {
+  const os::TemporaryDirectory directory;
+  const std::filesystem::path path = directory.GetPath() / "vms.toml";
+  std::vector vms = {MakeVm(1), MakeVm(2)};
+  vms[0].device = ParseVmDevice({.tap = "tap1"}).value();
+  vms[1].device =
+      ParseVmDevice({.tap = "tap2", .local_prefixes = {"10.0.0.0/8", "192.0.2.1/32"}}).value();
+  VmChanges changes;
+  for (const VmConfig& vm : vms) ASSERT_TRUE(changes.AttachVm(vm, {}).ok());
+  os::StateFile file(path);
+  ASSERT_TRUE(changes.Save(file).ok());
+  EXPECT_EQ(VmChanges::Load(path).value().ApplyTo({}), vms);
 }
 
 TEST(VmChangesTest, GreaterMoveCounterWins) {

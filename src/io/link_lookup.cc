@@ -2,6 +2,7 @@
 
 #include <arpa/inet.h>
 #include <net/if.h>
+#include <net/if_arp.h>
 // After <net/if.h>, with which it conflicts otherwise.
 #include <linux/if_bonding.h>
 #include <linux/if_ether.h>
@@ -28,8 +29,8 @@ std::string_view ReadString(Bytes attributes, uint16_t type) {
 Link ParseLink(const nlmsghdr& reply) {
   const Bytes attributes = GetAttributes(reply, sizeof(ifinfomsg));
   const Bytes xdp = FindAttribute(attributes, IFLA_XDP);
-  Link link{.index = static_cast<uint32_t>(
-                static_cast<const ifinfomsg*>(mnl_nlmsg_get_payload(&reply))->ifi_index),
+  const auto* header = static_cast<const ifinfomsg*>(mnl_nlmsg_get_payload(&reply));
+  Link link{.index = static_cast<uint32_t>(header->ifi_index),
             .name = std::string(ReadString(attributes, IFLA_IFNAME)),
             .mtu = ReadNumber<uint32_t>(attributes, IFLA_MTU),
             .xdp_program_id = ReadNumber<uint32_t>(xdp, IFLA_XDP_PROG_ID),
@@ -37,6 +38,8 @@ Link ParseLink(const nlmsghdr& reply) {
   const Bytes info = FindAttribute(attributes, IFLA_LINKINFO);
   const std::string_view kind = ReadString(info, IFLA_INFO_KIND);
   const Bytes data = FindAttribute(info, IFLA_INFO_DATA);
+  link.is_tap_or_veth = (kind == "tun" || kind == "veth") && header->ifi_type == ARPHRD_ETHER;
+  link.has_master = ReadNumber<uint32_t>(attributes, IFLA_MASTER) != 0;
   if (kind == "vlan" && ReadNumber<uint16_t>(data, IFLA_VLAN_PROTOCOL) == htons(ETH_P_8021Q) &&
       FindAttribute(attributes, IFLA_LINK_NETNSID).empty()) {
     link.vlan_id = ReadNumber<uint16_t>(data, IFLA_VLAN_ID);

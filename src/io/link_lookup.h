@@ -15,6 +15,8 @@ struct Link {
   size_t mtu = 0;
   uint32_t xdp_program_id = 0;  // 0 without a program.
   bool has_generic_xdp = false;
+  bool is_tap_or_veth = false;
+  bool has_master = false;  // Such as a bridge.
 
   // Set for an IEEE 802.1Q VLAN whose parent is in the same network namespace.
   uint16_t vlan_id = 0;

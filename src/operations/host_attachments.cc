@@ -1,5 +1,6 @@
 #include "operations/host_attachments.h"
 
+#include "admin/vm_device_json.h"
 #include "base/status.h"
 #include "operations/vm_recorder.h"
 #include "os/polling.h"
@@ -17,8 +18,8 @@ absl::StatusOr<std::vector<AttachedVm>> ParseVms(const absl::StatusOr<nlohmann::
   std::vector<AttachedVm> vms;
   for (const nlohmann::json& entry : *reply) {
     ASSIGN_OR_RETURN(const auto attachment, tunnel::ParseToken(entry.value("attachment", "")));
-    vms.push_back({{attachment, {entry.value("device", ""), entry.value("network_namespace", "")}},
-                   entry.value("state", "")});
+    ASSIGN_OR_RETURN(const config::VmDeviceConfig device, admin::ParseVmDevice(entry));
+    vms.push_back({{attachment, device}, entry.value("state", "")});
   }
   return vms;
 }
@@ -52,9 +53,8 @@ absl::StatusOr<Endpoint> ParseHostEndpoint(OperatorClient& client, HostId host,
 
 admin::Request MakeAttachRequest(const config::VmConfig& vm,
                                  const tunnel::AttachmentToken* replaced) {
-  nlohmann::json body = {{"attachment", tunnel::FormatToken(vm.attachment)},
-                         {"device", vm.device.name},
-                         {"network_namespace", vm.device.network_namespace}};
+  nlohmann::json body =
+      admin::AddVmDevice({{"attachment", tunnel::FormatToken(vm.attachment)}}, vm.device);
   if (replaced != nullptr) body["replaces"] = tunnel::FormatToken(*replaced);
   return {"/v1/vms/attach", body};
 }

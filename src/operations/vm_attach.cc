@@ -67,13 +67,12 @@ class Attach {
       const VmRecord existing = MakeVmRecord(vm.config.attachment);
       const bool is_same_vm = existing.id == added_.id;
       if (existing.host != added_.host) continue;  // A host is not trusted.
-      if (!is_same_vm && !existing.SharesAddressWith(added_) && vm.config.device != vm_.device)
-        continue;
+      const bool is_same_device = vm.config.device.location() == vm_.device.location();
+      if (!is_same_vm && !existing.SharesAddressWith(added_) && !is_same_device) continue;
       const std::optional<VmRecord> record = recorder_.ReadRecord(existing.id);
       if (vm.IsSuperseded(record ? &*record : nullptr)) {
         // The shards refuse it in any case.
-        const auto action =
-            vm.config.device == vm_.device ? DeviceAction::kKeep : DeviceAction::kDelete;
+        const auto action = is_same_device ? DeviceAction::kKeep : DeviceAction::kDelete;
         RemoveFromHost(client_, vm.config.attachment, action).IgnoreError();
         continue;
       }

@@ -168,6 +168,10 @@ void HostServer::RunMaintenance() {
       ReportWarning(GetEventSink(), "underlay_not_attached", status);
     }
   }
+  if (switch_ && mutex_.try_lock()) {
+    const std::lock_guard lock(mutex_, std::adopt_lock);
+    for (const auto& [id, device] : devices_) data_path_->ResolveMacAddress(id);
+  }
   if (!changes_file_.HasFailed()) return;
   const std::lock_guard lock(mutex_);
   changes_.Save(changes_file_).IgnoreError();
@@ -265,14 +269,17 @@ absl::StatusOr<VmDeviceMap> HostServer::OpenDevices(const std::vector<config::Vm
   VmDeviceMap devices;
   for (const config::VmConfig& vm : vms) {
     const auto reusable = std::find_if(devices_.begin(), devices_.end(), [&](const auto& entry) {
-      return entry.second.config.device == vm.device && entry.second.IsCurrent();
+      // A TAP device may have lost its program, so each attach installs that again.
+      return entry.second.config.device == vm.device && entry.second.IsCurrent() &&
+             !(vm.device.is_tap && required_vms.contains(vm.attachment.vm));
     });
-    absl::StatusOr<VmDevice> device =
-        reusable != devices_.end() ? reusable->second : OpenVmDevice(vm, mtu);
+    absl::StatusOr<VmDevice> device = reusable != devices_.end()
+                                          ? reusable->second
+                                          : OpenVmDevice(vm, mtu, GetConfig().node.listen.address);
     // At the start, StartAgent() connects them.
     if (device.ok() && reusable == devices_.end() && switch_) {
       if (const absl::Status status = ConnectVmDevice(*device, *data_path_); !status.ok()) {
-        DeleteTunBridge(device->interface_index);
+        if (!vm.device.is_tap) DeleteTunBridge(device->interface_index);
         device = status;
       }
     }

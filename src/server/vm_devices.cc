@@ -2,10 +2,12 @@
 
 #include <sys/stat.h>
 
+#include "base/check.h"
 #include "io/interface_alias.h"
 #include "io/network_interface.h"
 #include "io/route_lookup.h"
 #include "os/network_namespace.h"
+#include "server/tap_device.h"
 #include "server/tun_bridge.h"
 
 namespace shardnat::server {
@@ -34,15 +36,30 @@ absl::Status NameVm(const config::VmConfig& vm, const absl::Status& error) {
                    std::string(error.message()));
 }
 
+host::FrameRules MakeFrameRules(const config::VmConfig& vm) {
+  host::FrameRules rules{.vm_address = vm.attachment.inside_address, .is_tap = vm.device.is_tap};
+  SHARDNAT_CHECK(vm.device.local_prefixes.size() <= rules.local_prefixes.size());
+  std::ranges::transform(vm.device.local_prefixes, rules.local_prefixes.begin(),
+                         host::FrameRules::EncodePrefix);
+  return rules;
+}
+
 }  // namespace
 
 bool VmDevice::IsCurrent() const {
+  if (config.device.is_tap) return if_nametoindex(config.device.name.c_str()) == interface_index;
   const std::optional<uint64_t> inode = FindInode(config.device.network_namespace);
   // A device that was deleted no longer reports persistence.
   return device->IsPersistent() && (!inode || inode == namespace_inode);
 }
 
-absl::StatusOr<VmDevice> OpenVmDevice(const config::VmConfig& vm, size_t mtu) {
+absl::StatusOr<VmDevice> OpenVmDevice(const config::VmConfig& vm, size_t mtu,
+                                      Ipv4Address underlay_address) {
+  if (vm.device.is_tap) {
+    const absl::StatusOr<uint32_t> index = FindTapDevice(vm.device, underlay_address);
+    if (!index.ok()) return NameVm(vm, index.status());
+    return VmDevice{.config = vm, .interface_index = *index};
+  }
   VmDevice device{.config = vm, .namespace_inode = FindInode(vm.device.network_namespace)};
   const absl::Status status = [&]() -> absl::Status {
     RETURN_IF_ERROR(os::RunInNetworkNamespace(vm.device.network_namespace, [&] {
@@ -69,6 +86,7 @@ absl::Status ConnectVmDevice(const VmDevice& device, const host::KernelDataPath&
         io::NetworkInterface bridge,
         io::NetworkInterface::Open(io::Route{device.interface_index}.GetInterfaceName()));
     RETURN_IF_ERROR(bridge.SetLinkUp());
+    if (device.config.device.is_tap) return absl::OkStatus();
     return os::RunInNetworkNamespace(device.config.device.network_namespace,
                                      [&] { return data_path.AttachToTun(device.tun_index); });
   }();
@@ -76,6 +94,7 @@ absl::Status ConnectVmDevice(const VmDevice& device, const host::KernelDataPath&
 }
 
 absl::Status DisconnectVmDevice(const VmDevice& device, bool deletes_device) {
+  if (device.config.device.is_tap) return absl::OkStatus();
   DeleteTunBridge(device.interface_index);
   if (!device.IsCurrent()) return absl::OkStatus();
   const config::DeviceLocation& location = device.config.device;
@@ -89,7 +108,7 @@ absl::Status DisconnectVmDevice(const VmDevice& device, bool deletes_device) {
 absl::Status VmSwitch::SetVms(const VmDeviceMap& vms, host::HostAgent& agent) {
   for (auto old_vm = vms_.begin(); old_vm != vms_.end();) {
     const auto new_vm = vms.find(old_vm->first);
-    if (new_vm != vms.end() && new_vm->second.device == old_vm->second.device) {
+    if (new_vm != vms.end() && new_vm->second.IsSameDevice(old_vm->second)) {
       ++old_vm;
       continue;
     }
@@ -101,7 +120,8 @@ absl::Status VmSwitch::SetVms(const VmDeviceMap& vms, host::HostAgent& agent) {
     if (old_vm != vms_.end() && old_vm->second.config == vm.config) continue;
     RETURN_IF_ERROR(agent.AttachVm(vm.config.attachment));
     vms_[id] = vm;
-    RETURN_IF_ERROR(data_path_.BindDevice(id, vm.interface_index));
+    RETURN_IF_ERROR(data_path_.BindDevice(id, vm.interface_index, MakeFrameRules(vm.config)));
+    data_path_.ResolveMacAddress(id);
   }
   return absl::OkStatus();
 }

@@ -13,7 +13,8 @@ namespace shardnat::server {
 
 struct VmDevice {
   config::VmConfig config;
-  // Nothing reads it. While it is open, the device has a carrier and no other agent takes it.
+  // Null for a TAP device. Nothing reads it. While it is open, the device has a carrier and no
+  // other agent takes it.
   std::shared_ptr<io::TunDevice> device;
   std::optional<uint64_t> namespace_inode;  // Of `config.device.network_namespace`, when opened.
   uint32_t tun_index = 0;
@@ -21,15 +22,21 @@ struct VmDevice {
 
   // False if the device has been deleted, or another network namespace has taken its path.
   bool IsCurrent() const;
+  bool IsSameDevice(const VmDevice& other) const {
+    return device == other.device && interface_index == other.interface_index;
+  }
 };
 using VmDeviceMap = std::map<VmId, VmDevice>;
 
-// Opens the persistent TUN device of `vm`. An existing device keeps its configuration. A missing
-// one is created with `mtu`, and in a VM's own namespace with its address and a default route.
-absl::StatusOr<VmDevice> OpenVmDevice(const config::VmConfig& vm, size_t mtu);
+// Finds the TAP device of `vm`, or opens its persistent TUN device. An existing device keeps its
+// configuration. A missing one is created with `mtu`, and in a VM's own namespace with its address
+// and a default route.
+absl::StatusOr<VmDevice> OpenVmDevice(const config::VmConfig& vm, size_t mtu,
+                                      Ipv4Address underlay_address);
 // Gives the device's packets to the programs of `data_path`, in place of any earlier ones.
 absl::Status ConnectVmDevice(const VmDevice& device, const host::KernelDataPath& data_path);
-// Removes what the two added to an open device. With `deletes_device`, also deletes the device if
+// A TAP device keeps its program, which then drops every frame.
+// Removes what the two added to a TUN device. With `deletes_device`, also deletes the device if
 // an agent has created it.
 absl::Status DisconnectVmDevice(const VmDevice& device, bool deletes_device);
 

@@ -1,4 +1,5 @@
 #include "admin/handlers/handlers.h"
+#include "admin/vm_device_json.h"
 #include "os/polling.h"
 
 namespace shardnat::admin {
@@ -25,10 +26,8 @@ absl::StatusOr<json> ListVms(server::HostServer& node) {
         state = host::AttachmentState::kPending;
       }
     }
-    vms.push_back({{"attachment", tunnel::FormatToken(token)},
-                   {"state", GetName(state)},
-                   {"device", device.name},
-                   {"network_namespace", device.network_namespace}});
+    vms.push_back(AddVmDevice(
+        {{"attachment", tunnel::FormatToken(token)}, {"state", GetName(state)}}, device));
   }
   return vms;
 }
@@ -109,8 +108,8 @@ void AddVmHandlers(Server& server, server::HostServer& node) {
     if (body.contains("replaces")) {
       ASSIGN_OR_RETURN(replaced, tunnel::ParseToken(body.at("replaces").get<std::string>()));
     }
-    RETURN_IF_ERROR(node.AttachVm(
-        {attachment, {body.at("device"), body.value("network_namespace", "")}}, replaced));
+    ASSIGN_OR_RETURN(const config::VmDeviceConfig device, ParseVmDevice(body));
+    RETURN_IF_ERROR(node.AttachVm({attachment, device}, replaced));
     return body.value("wait", false) ? WaitForAnswer(node, attachment) : json::object();
   });
   server.AddCallHandler("/v1/vms/detach", [&node](const json& body) -> absl::StatusOr<json> {

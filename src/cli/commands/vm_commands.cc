@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "admin/vm_device_json.h"
 #include "base/status.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/id_parser.h"
@@ -18,6 +19,7 @@ using operations::VmRecorder;
 
 // The options that the command line has set.
 struct VmArguments : VmConfig {
+  config::VmDeviceFields device_fields;
   bool force = false;
   Endpoint host_endpoint;
 };
@@ -38,19 +40,21 @@ void PrintChange(const Context& context, const wire::Attachment& attachment, con
 absl::Status RunList(const Context& context, OperatorClient& client, const VmConfig&) {
   const operations::VmList list = ListVms(client);
   nlohmann::json vms = nlohmann::json::array();
-  Table table({"VM", "TENANT", "ADDRESS", "HOST", "STATE", "DEVICE", "NAMESPACE"});
+  Table table(
+      {"VM", "TENANT", "ADDRESS", "HOST", "STATE", "DEVICE", "NAMESPACE", "LOCAL PREFIXES"});
   for (const auto& [vm, state] : list.vms) {
     const wire::Attachment& attachment = vm.attachment;
-    const nlohmann::json entry = {{"id", attachment.vm},
-                                  {"tenant", attachment.tenant},
-                                  {"address", ToString(attachment.inside_address)},
-                                  {"host", ToString(attachment.host)},
-                                  {"state", state},
-                                  {"device", vm.device.name},
-                                  {"network_namespace", vm.device.network_namespace}};
+    const nlohmann::json entry =
+        admin::AddVmDevice({{"id", attachment.vm},
+                            {"tenant", attachment.tenant},
+                            {"address", ToString(attachment.inside_address)},
+                            {"host", ToString(attachment.host)},
+                            {"state", state}},
+                           vm.device);
     vms.push_back(entry);
     table.AddRow({entry["id"].dump(), entry["tenant"].dump(), entry["address"], entry["host"],
-                  state, vm.device.name, vm.device.network_namespace});
+                  state, vm.device.name, vm.device.network_namespace,
+                  fmt::to_string(fmt::join(FormatVmDevice(vm.device).local_prefixes, ","))});
   }
   context.PrintResult({{"vms", vms}, {"unreachable_hosts", list.unreachable_hosts}},
                       table.Format());
@@ -66,8 +70,10 @@ absl::Status RunList(const Context& context, OperatorClient& client, const VmCon
   return absl::OkStatus();
 }
 
-absl::Status RunAttach(const Context& context, OperatorClient& client, const VmConfig& arguments) {
-  RETURN_IF_ERROR(AttachVm(client, arguments).status());
+absl::Status RunAttach(const Context& context, OperatorClient& client,
+                       const VmArguments& arguments) {
+  ASSIGN_OR_RETURN(const config::VmDeviceConfig device, ParseVmDevice(arguments.device_fields));
+  RETURN_IF_ERROR(AttachVm(client, {arguments.attachment, device}).status());
   PrintChange(context, arguments.attachment, "is attached to");
   return absl::OkStatus();
 }
@@ -85,12 +91,18 @@ absl::Status RunDetach(const Context& context, OperatorClient& client,
   return absl::OkStatus();
 }
 
-absl::Status RunMove(const Context& context, OperatorClient& client, const VmConfig& arguments) {
+absl::Status RunMove(const Context& context, OperatorClient& client, const VmArguments& arguments) {
   ASSIGN_OR_RETURN(const operations::AttachedVm source,
                    FindCurrentAttachment(client, arguments.attachment.vm));
   VmConfig destination = source.config;
   destination.attachment.host = arguments.attachment.host;
-  if (!arguments.device.name.empty()) destination.device = arguments.device;
+  config::VmDeviceFields fields = arguments.device_fields;
+  if (!fields.tap.empty() && fields.local_prefixes.empty()) {
+    fields.local_prefixes = FormatVmDevice(source.config.device).local_prefixes;
+  }
+  if (!fields.tap.empty() || !fields.device.empty()) {
+    ASSIGN_OR_RETURN(destination.device, ParseVmDevice(fields));
+  }
   VmRecorder recorder(client);
   RETURN_IF_ERROR(MoveVm(client, recorder, source, destination));
   WarnIfUnrecorded(recorder);
@@ -162,13 +174,20 @@ class VmCommandBuilder {
   }
 
   VmCommandBuilder& AddDevice(bool is_required) {
-    CLI::Option* device =
-        command_.add_option("--device", vm_->device.name, "The TUN device")->required(is_required);
+    config::VmDeviceFields& fields = vm_->device_fields;
+    CLI::App* devices = command_.add_option_group("Device")->require_option(is_required ? 1 : 0, 1);
+    CLI::Option* tap =
+        devices->add_option("--tap", fields.tap, "The hypervisor's TAP or veth device");
+    CLI::Option* device = devices->add_option("--device", fields.device,
+                                              "A TUN device, which the host agent creates");
     command_
-        .add_option_function<std::string>(
-            "--network-namespace",
-            [vm = vm_](const std::string& path) { vm->device.network_namespace = path; },
-            "The device's namespace on the host, such as /run/netns/NAME")
+        .add_option("--local-prefix", fields.local_prefixes,
+                    "Destinations that go on to the host's own switch; repeatable")
+        ->allow_extra_args(false)
+        ->needs(tap);
+    command_
+        .add_option("--network-namespace", fields.network_namespace,
+                    "The TUN device's namespace on the host, such as /run/netns/NAME")
         ->needs(device);
     return *this;
   }

@@ -343,7 +343,7 @@ SHARDNAT_TC_PROGRAM forward_from_vm(__sk_buff* buffer) {
     state.Reset(bpf::ReadClockNs());
     VmDeviceEntry* device = FindVmDevice(buffer->ifindex, state.vm_slot);
     if (device == nullptr) return context.Drop(HostDrop::kNotAttached), TC_ACT_SHOT;
-    const int action = ClassifyVmFrame(frame, *device, context.counters);
+    const int action = ClassifyVmFrame(frame, *device, cpu.frame_head, context.counters);
     if (action != kForwardToGateway) return action;
     if (!ReadHead(frame, kIpOffset, state.head) || state.head.size >= kMaxPacketSize) {
       return context.Drop(HostDrop::kMalformedPacket), TC_ACT_SHOT;

@@ -227,7 +227,8 @@ void KernelDataPath::DetachFromTun(uint32_t tun_index) {
 }
 
 // The program ignores a device whose slot names another, so the map needs only one for each slot.
-absl::Status KernelDataPath::BindDevice(VmId vm, uint32_t interface_index) {
+absl::Status KernelDataPath::BindDevice(VmId vm, uint32_t interface_index,
+                                        const FrameRules& rules) {
   const VmSlot slot = FindVmSlot(*tables_, vm);
   if (slot == kNoVmSlot) return MakeFailedPrecondition("VM {} is not attached", ToNumber(vm));
   const int map = object_->GetMapDescriptor("device_slots");
@@ -238,8 +239,28 @@ absl::Status KernelDataPath::BindDevice(VmId vm, uint32_t interface_index) {
     if (old_slot == slot) bpf_map_delete_elem(map, &device.interface_index);
     device = {.vm = vm, .interface_index = interface_index};
   }
+  for (uint32_t index = 0; index < kMaxLocalPrefixCount; ++index) {
+    tunnel::StoreShared(device.rules.local_prefixes[index], rules.local_prefixes[index]);
+  }
+  device.rules.vm_address = rules.vm_address;
+  device.rules.is_tap = rules.is_tap;
   return CheckSystemCall(bpf_map_update_elem(map, &interface_index, &slot, BPF_ANY),
                          "cannot record the device of VM {}", ToNumber(vm));
+}
+
+void KernelDataPath::ResolveMacAddress(VmId vm) {
+  const VmSlot slot = FindVmSlot(*tables_, vm);
+  if (slot == kNoVmSlot) return;
+  const VmDeviceEntry& device = devices_[slot];
+  if (device.vm != vm || !device.rules.is_tap || tunnel::LoadShared(device.mac_address) != 0)
+    return;
+  FrameHead request;
+  request.WriteArpRequest(device.rules.vm_address);
+  const sockaddr_ll address{.sll_family = AF_PACKET,
+                            .sll_protocol = htobe16(ETH_P_ARP),
+                            .sll_ifindex = static_cast<int>(device.interface_index)};
+  sendto(packet_socket_.Get(), request.data(), FrameHead::kSize, MSG_DONTWAIT,
+         reinterpret_cast<const sockaddr*>(&address), sizeof(address));
 }
 
 bool KernelDataPath::ReadEvents(EventVisitor visit) {

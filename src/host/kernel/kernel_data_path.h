@@ -53,12 +53,15 @@ class KernelDataPath final : public VmPacketSink {
   absl::Status AttachToTun(uint32_t tun_index) const;
   static void DetachFromTun(uint32_t tun_index);
 
+  // Sends an ARP request to a VM on a TAP device if no frame has shown its MAC address yet.
+  void ResolveMacAddress(VmId vm);
+
   // The rest is for the agent's thread.
 
   HostTables& tables() { return *tables_; }
   CopySource& copies() { return *copies_; }
   // Makes the Ethernet device that of `vm`, which the tables must have, until that is detached.
-  absl::Status BindDevice(VmId vm, uint32_t interface_index);
+  absl::Status BindDevice(VmId vm, uint32_t interface_index, const FrameRules& rules);
   // Readable for epoll while there are events.
   int GetEventDescriptor() const { return object_->GetMapDescriptor("agent_queue"); }
   // Visits and removes a bounded number of events. Returns false if more may remain.

@@ -130,7 +130,7 @@ class HostDevicesTest : public os::NetworkNamespaceFixture {
     ASSERT_EQ(path.status(), absl::OkStatus());
     path_ = *std::move(path);
     agent_ = CreateAgent(path_->tables(), path_->copies());
-    ASSERT_EQ(path_->BindDevice(kVm, if_nametoindex("tap0")), absl::OkStatus());
+    ASSERT_EQ(path_->BindDevice(kVm, if_nametoindex("tap0"), {}), absl::OkStatus());
     path_->SetOutputInterface(RouterId{0}, if_nametoindex("nic0"));
     ASSERT_EQ(path_->AttachToUnderlay(if_nametoindex("nic0")), absl::OkStatus());
     ASSERT_EQ(path_->AttachXdp(if_nametoindex("nic0")), absl::OkStatus());

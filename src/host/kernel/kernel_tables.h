@@ -10,6 +10,7 @@
 #include <cstdint>
 
 #include "host/datapath/inbound_path.h"
+#include "host/datapath/vm_frame_rules.h"
 
 namespace shardnat::host {
 
@@ -19,10 +20,8 @@ struct alignas(8) VmDeviceEntry {
   uint32_t interface_index;  // 0 without a device.
   uint64_t mac_address;      // The VM's, from its frames. Its first byte is the lowest.
   TokenBucket queue_bytes;   // Applies while the agent's queue is congested.
+  FrameRules rules;
 };
-
-// The source of the frames for VMs: 02:00:a9:fe:00:01, on every host.
-inline constexpr uint64_t kGatewayMacAddress = 0x0100'fea9'0002;
 
 // The Ethernet header of a packet for a VM, as one of 16 bytes.
 inline void WriteVmEthernetHeader(const VmDeviceEntry& device, uint8_t* header) {
@@ -77,6 +76,7 @@ inline constexpr uint32_t kAgentQueueSize = 16 << 20;
 // One CPU's working memory. The one after the last CPU's has the agent's FlowCommand.
 struct alignas(64) CpuState {
   PacketState packet;
+  FrameHead frame_head;  // The stack allows no unaligned access.
   alignas(8) std::array<uint8_t, 128> outer_headers;
   AgentEvent queued_event;  // These two are adjacent.
   MessageBuffer buffer;

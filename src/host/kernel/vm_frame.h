@@ -1,6 +1,8 @@
 #pragma once
 
-// Only for BPF programs: which of a VM's Ethernet frames are for the gateway.
+// Only for BPF programs: applies datapath/vm_frame_rules.h to a VM's frames.
+
+#include <linux/if_packet.h>
 
 #include "host/kernel/kernel_tables.h"
 #include "host/kernel/socket_buffer.h"
@@ -12,17 +14,37 @@ inline constexpr int kForwardToGateway = 1000;
 
 // Takes an untrusted frame of the VM on `device`. Returns kForwardToGateway for an IPv4 packet that
 // the gateway must take, and otherwise the frame's TC action.
-inline int ClassifyVmFrame(const SocketBuffer& frame, VmDeviceEntry& device,
+inline int ClassifyVmFrame(const SocketBuffer& frame, VmDeviceEntry& device, FrameHead& head,
                            PacketCounters& counters) {
-  uint64_t source = 0;
+  using enum FrameHead::Class;
+  constexpr uint64_t kSize = FrameHead::kSize;
+  head = {};
+  const uint64_t size = frame.GetSize();
   // A redirect would put the VM's VLAN tag on the underlay's frame.
-  if (frame.context().vlan_present != 0 || frame.context().protocol != htobe16(ETH_P_IP) ||
-      !frame.CopyBytes<ETH_ALEN>(ETH_ALEN, ETH_ALEN, &source)) {
-    counters.Add(HostDrop::kUnsupportedPacket);
-    return TC_ACT_SHOT;
+  const bool is_readable = frame.context().vlan_present == 0 &&
+                           frame.CopyBytes<kSize>(0, size < kSize ? size : kSize, head.data());
+  const FrameHead::Class frame_class = is_readable ? head.Classify(device.rules) : kUnsupported;
+  const uint64_t known_mac = tunnel::LoadShared(device.mac_address);
+  if (is_readable && known_mac != head.GetSourceMac() &&
+      (known_mac == 0 || head.IsFrom(device.rules.vm_address))) {
+    tunnel::StoreShared(device.mac_address, head.GetSourceMac());
   }
-  if (device.mac_address != source) tunnel::StoreShared(device.mac_address, source);
-  return kForwardToGateway;
+  if (frame_class == kForGateway) return kForwardToGateway;
+  if (frame_class == kForSwitch) {
+    // Without a switch the host routes it, although the device has another MAC address.
+    if (head.IsForGatewayMac()) {
+      bpf::CallHelper<BPF_FUNC_skb_change_type>(&frame.context(), uint64_t{PACKET_HOST});
+    }
+    return TC_ACT_UNSPEC;
+  }
+  if (frame_class == kGatewayArpRequest) {
+    head.ConvertToArpReply();
+    if (frame.WriteBytes<kSize>(0, kSize, head.data())) {
+      return SocketBuffer::Redirect(frame.context().ifindex);
+    }
+  }
+  counters.Add(HostDrop::kUnsupportedPacket);
+  return TC_ACT_SHOT;
 }
 
 }  // namespace shardnat::host
