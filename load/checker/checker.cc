@@ -68,9 +68,9 @@ Verdict CheckRun(const Workload& workload, const RunRecord& record, Tier tier, M
       std::chrono::ceil<std::chrono::seconds>(workload.phases.GetEnd()).count());
   CopyCounts(record, verdict);
   if (clock_error > 0s) verdict.metrics[Metric::kClockErrorMs] = ToMilliseconds(clock_error);
-  for (const auto check :
-       {CheckPacketDefects, CheckFlowSurvival, CheckStalls, CheckBindings, CheckLeftoverSessions,
-        CheckPlacement, CheckRefusals, CheckSessionCaps, CheckAdmission, MeasureLoad}) {
+  for (const auto check : {CheckPacketDefects, CheckFlowSurvival, CheckStalls, CheckBindings,
+                           CheckLeftoverSessions, CheckAddresses, CheckPlacement, CheckRefusals,
+                           CheckSessionCaps, CheckAdmission, MeasureLoad}) {
     check(run, verdict);
   }
   MergeVerdicts(parts, verdict);

@@ -7,6 +7,7 @@
 
 #include "load/checker/check_in_parts_test.h"
 #include "load/testing/small_workload.h"
+#include "load/workload/dedicated_addresses.h"
 
 namespace shardnat::load {
 namespace {
@@ -68,6 +69,24 @@ class CheckerTest : public testing::Test {
   Workload workload_ = CreateSmallWorkload();
   RunRecord record_;
 };
+
+TEST_F(CheckerTest, AddressMustMatchTheAllocationExceptWhileThatChanges) {
+  AddEvent(Action::kAllocateAddresses, {10s, 31s}).duration = 20s;
+  record_.events.back().full_effect = {11s, 30s};
+  const Ipv4Prefix pool = GetDedicatedPool(workload_).value();
+  const auto add_dedicated_flow = [&](Micros time, uint32_t holder = 0) {
+    AddFlow(time, 40s).public_address = GetDedicatedAddress(pool, holder);
+  };
+  for (const Micros time : {9s, 10s, 30s, 31s}) AddFlow(time, 40s);
+  for (const Micros time : {10s, 20s, 30s}) add_dedicated_flow(time);
+  EXPECT_EQ(GetMetric(kWrongAddressFlowCount), 0);
+  EXPECT_EQ(GetMetric(kDedicatedFlowCount), 3);
+  AddFlow(11s, 40s);
+  add_dedicated_flow(9s);
+  add_dedicated_flow(31s);
+  add_dedicated_flow(20s, /*holder=*/1);
+  EXPECT_EQ(GetMetric(kWrongAddressFlowCount), 4);
+}
 
 TEST_F(CheckerTest, ErrorBreaksOnlyALiveFlow) {
   const FlowRecord& flow = AddFlow(10s, 20s);

@@ -24,6 +24,9 @@ void CheckBindings(const ObservedRun& run, Verdict& verdict);
 // Sessions that remain after their flows have ended. Defined in leftover_sessions.cc.
 void CheckLeftoverSessions(const ObservedRun& run, Verdict& verdict);
 
+// Flows on another address than their tenant's allocation allows. Defined in addresses.cc.
+void CheckAddresses(const ObservedRun& run, Verdict& verdict);
+
 // P3: drains, added shards and route changes. Defined in placement.cc.
 void CheckPlacement(const ObservedRun& run, Verdict& verdict);
 

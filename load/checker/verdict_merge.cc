@@ -21,6 +21,8 @@ constexpr std::array kSummedMetrics = {
     Metric::kLateRecoveryFlowCount,
     Metric::kDoubleBindingCount,
     Metric::kEarlyPortReuseCount,
+    Metric::kWrongAddressFlowCount,
+    Metric::kDedicatedFlowCount,
     Metric::kNewFlowOnDrainingShardCount,
     Metric::kIsolatedAdmissionCount,
     Metric::kOverCapAdmissionCount,

@@ -14,6 +14,8 @@
 #include "load/faults/steal_time.h"
 #include "load/record/shared_tables.h"
 #include "load/report/sections.h"
+#include "load/workload/dedicated_addresses.h"
+#include "operations/address_actions.h"
 #include "operations/shard_actions.h"
 #include "os/polling.h"
 
@@ -66,7 +68,13 @@ absl::Status PrepareGateway(const Workload& workload, Deployment& deployment,
   operations::OperatorClient& client = deployment.GetOperator();
   RETURN_IF_ERROR(
       WaitUntilReady(options, [&] { return AddInitialShards(workload.topology, deployment); }));
+  if (const std::optional<Ipv4Prefix> pool = GetDedicatedPool(workload)) {
+    RETURN_IF_ERROR(AddAddresses(client, *pool, store::SliceKind::kDedicatedGroup));
+  }
   for (size_t group = 0; group < workload.tenant_groups.size(); ++group) {
+    if (workload.tenant_groups[group].is_dedicated) {
+      RETURN_IF_ERROR(SetDedicated(client, workload, group, /*is_dedicated=*/true));
+    }
     RETURN_IF_ERROR(
         SetSessionCap(client, workload, group, workload.tenant_groups[group].session_cap));
   }

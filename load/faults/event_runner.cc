@@ -52,7 +52,8 @@ absl::Status ResolveEvent(const RunContext& context, const WorkloadEvent& event,
 // the harness's.
 bool IsOperatorAction(Action action) {
   return action == Action::kAddShard || action == Action::kDrain || action == Action::kRestart ||
-         action == Action::kRollingRestart || action == Action::kSetSessionCap;
+         action == Action::kRollingRestart || action == Action::kSetSessionCap ||
+         action == Action::kAllocateAddresses;
 }
 
 }  // namespace

@@ -7,6 +7,8 @@
 #include "base/status.h"
 #include "load/faults/cpu_limiter.h"
 #include "load/faults/selector_resolver.h"
+#include "load/workload/dedicated_addresses.h"
+#include "operations/address_actions.h"
 #include "operations/tenants.h"
 #include "os/parallel.h"
 
@@ -97,6 +99,8 @@ absl::Status Injector::ExecuteAction() {
       return RestartNodesInTurn();
     case Action::kDelayMap:
       return DelayMap();
+    case Action::kAllocateAddresses:
+      return AllocateAddresses();
     case Action::kSetSessionCap:
       return ChangeSessionCap();
     case Action::kCloseFlows: {
@@ -228,6 +232,17 @@ absl::Status Injector::ChangeSessionCap() {
   return set_cap(context_.workload.tenant_groups[event_.tenant_group].session_cap);
 }
 
+absl::Status Injector::AllocateAddresses() {
+  const auto set_dedicated = [this](bool is_dedicated) {
+    if (!context_.parts.IsCoordinator()) return absl::OkStatus();
+    return SetDedicated(context_.deployment.GetOperator(), context_.workload, event_.tenant_group,
+                        is_dedicated);
+  };
+  RETURN_IF_ERROR(set_dedicated(true));
+  if (!HoldEffect() || !event_.duration) return absl::OkStatus();
+  return set_dedicated(false);
+}
+
 // Retries as an operator would, because a new shard must register and etcd may be unavailable.
 absl::Status Injector::StartShardAction(ShardAction action) {
   constexpr Micros kCommandTimeout = 60s;
@@ -335,13 +350,25 @@ absl::Status Injector::SetPaused(bool is_paused) {
 absl::Status SetSessionCap(operations::OperatorClient& client, const Workload& workload,
                            std::optional<size_t> group_index, std::optional<int64_t> session_cap) {
   const std::vector<TenantGroup>& groups = workload.tenant_groups;
-  uint32_t tenant_index = 0;
-  for (size_t index = 0; index < group_index.value_or(groups.size()); ++index) {
-    tenant_index += groups[index].tenant_count;
-  }
+  uint32_t tenant_index = workload.GetFirstTenantIndex(group_index.value_or(groups.size()));
   std::vector<TenantId> tenants(group_index ? groups[*group_index].tenant_count : 1);
   for (TenantId& tenant : tenants) tenant = GetTenantId(tenant_index++);
   return operations::SetSessionCap(client, tenants, session_cap.value_or(kMaxSessionCap));
+}
+
+absl::Status SetDedicated(operations::OperatorClient& client, const Workload& workload,
+                          size_t group_index, bool is_dedicated) {
+  constexpr Duration kCommitTimeout = 30s;
+  const Ipv4Prefix pool = GetDedicatedPool(workload).value();
+  std::vector<std::pair<TenantId, Ipv4Address>> assignments;
+  for (uint32_t index = workload.GetFirstTenantIndex(group_index);
+       index < workload.GetFirstTenantIndex(group_index + 1); ++index) {
+    assignments.emplace_back(GetTenantId(index), GetDedicatedAddress(pool, index));
+  }
+  ASSIGN_OR_RETURN(const operations::AddressChange last_change,
+                   operations::ChangeAssignments(client, assignments, is_dedicated));
+  if (WaitForCommits(client, last_change, kCommitTimeout).empty()) return absl::OkStatus();
+  return absl::DeadlineExceededError("a slice has not committed the tenants' addresses");
 }
 
 }  // namespace shardnat::load

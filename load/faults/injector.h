@@ -30,6 +30,7 @@ class Injector {
   absl::Status ImpairNodeLinks();
   absl::Status DelayMap();
   absl::Status ChangeSessionCap();
+  absl::Status AllocateAddresses();
 
   absl::Status StartShardAction(operations::ShardAction action);
   absl::Status StopWhenDrained();
@@ -53,5 +54,9 @@ class Injector {
 // Sets the cap of each tenant of one group, or without `group_index` that of the probes' tenant.
 absl::Status SetSessionCap(operations::OperatorClient& client, const Workload& workload,
                            std::optional<size_t> group_index, std::optional<int64_t> session_cap);
+
+// Allocates or releases the address of each tenant of a group, and waits for the commits.
+absl::Status SetDedicated(operations::OperatorClient& client, const Workload& workload,
+                          size_t group_index, bool is_dedicated);
 
 }  // namespace shardnat::load

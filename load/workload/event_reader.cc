@@ -88,6 +88,9 @@ void ReadActionFields(const TableReader& table, const Workload& workload, Worklo
     case Action::kRollingRestart:
       ReadTarget(table, event);
       break;
+    case Action::kAllocateAddresses:
+      table.ReadReference("tenant_group", event.tenant_group, workload.tenant_groups);
+      break;
     case Action::kSetSessionCap:
       table.ReadReference("tenant_group", event.tenant_group, workload.tenant_groups);
       table.ReadNumber(table.Require("session_cap"), event.session_cap, 0, kMaxSessionCap);

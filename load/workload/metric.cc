@@ -27,6 +27,8 @@ std::string_view GetName(Metric metric) {
       "double_binding_count",
       "early_port_reuse_count",
       "leftover_session_count",
+      "wrong_address_flow_count",
+      "dedicated_flow_count",
       "new_flow_on_draining_shard_count",
       "drain_timeout_count",
       "added_shard_share_ratio",

@@ -27,6 +27,8 @@ enum class Metric : uint8_t {
   kDoubleBindingCount,
   kEarlyPortReuseCount,
   kLeftoverSessionCount,
+  kWrongAddressFlowCount,
+  kDedicatedFlowCount,
   kNewFlowOnDrainingShardCount,
   kDrainTimeoutCount,
   kAddedShardShareRatio,

@@ -84,6 +84,7 @@ struct TenantGroup {
   bool scales_session_cap = true;
   bool scales_tenant_count = true;
   bool exceeds_share = false;  // Of the shards' CPU time, so its new flows may be refused.
+  bool is_dedicated = false;   // Each tenant has a dedicated address throughout.
 };
 
 inline constexpr int kMaxServerPortCount = 256;
@@ -145,11 +146,13 @@ enum class Action : uint8_t {
   kCloseFlows,
   kSendInvalidPackets,
   kRollingRestart,
+  kAllocateAddresses,
 };
 inline constexpr auto kActionNames = std::to_array<std::string_view>(
     {"crash", "restart", "pause", "throttle", "limit_cpu", "partition", "degrade_link", "add_shard",
      "drain", "stop_when_drained", "delay_map", "restart_hosts", "set_session_cap",
-     "scale_arrivals", "open_flows", "close_flows", "send_invalid_packets", "rolling_restart"});
+     "scale_arrivals", "open_flows", "close_flows", "send_invalid_packets", "rolling_restart",
+     "allocate_addresses"});
 
 struct LinkImpairment {
   double loss_fraction = 0;
@@ -224,6 +227,15 @@ struct ScaleFactors {
 };
 
 struct Workload {
+  // Tenants are numbered group by group. `group_index` may be the number of groups.
+  uint32_t GetFirstTenantIndex(size_t group_index) const {
+    uint32_t tenant_index = 0;
+    for (size_t index = 0; index < group_index; ++index) {
+      tenant_index += tenant_groups[index].tenant_count;
+    }
+    return tenant_index;
+  }
+
   std::string name;
   std::string description;
   std::vector<uint64_t> seeds;

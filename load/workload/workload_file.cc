@@ -69,6 +69,7 @@ TenantGroup ReadTenantGroup(const TableReader& table) {
                   config::MakeNumberParser<int64_t>(0, kMaxSessionCap));
   table.ReadValue("scale_session_cap", group.scales_session_cap);
   table.ReadValue("scale_tenant_count", group.scales_tenant_count);
+  table.ReadValue("dedicated", group.is_dedicated);
   table.ReadValue("exceeds_share", group.exceeds_share);
   return group;
 }

@@ -252,6 +252,33 @@ absl::StatusOr<AddressChange> DrainAddress(OperatorClient& client, Ipv4Address a
   return AddressChange{state, tenant, {address}};
 }
 
+absl::StatusOr<AddressChange> ChangeAssignments(
+    OperatorClient& client, std::span<const std::pair<TenantId, Ipv4Address>> assignments,
+    bool is_assigned) {
+  constexpr size_t kTenantsPerAddressChange = 50;  // Each takes two writes.
+  AddressChange change{.tenant = assignments.back().first,
+                       .addresses = {assignments.back().second}};
+  const auto plan_change = is_assigned ? store::PlanAddressAssignment : store::PlanAddressRelease;
+  while (!assignments.empty()) {
+    const auto batch = assignments.first(std::min(assignments.size(), kTenantsPerAddressChange));
+    std::vector<std::string> keys = {std::string(store::kAddressKeyPrefix)};
+    for (const auto& [tenant, address] : batch) keys.push_back(store::GetTenantKey(tenant));
+    const auto plan = [&](const ClusterState& state) -> absl::StatusOr<store::Transaction> {
+      store::Transaction all;
+      for (const auto& [tenant, address] : batch) {
+        ASSIGN_OR_RETURN(store::Transaction part,
+                         plan_change(state, tenant, address, ReadUnixMicroseconds()));
+        std::ranges::move(part.conditions, std::back_inserter(all.conditions));
+        std::ranges::move(part.writes, std::back_inserter(all.writes));
+      }
+      return all;
+    };
+    ASSIGN_OR_RETURN(change.state, client.ApplyCheckedChange(plan, keys));
+    assignments = assignments.subspan(batch.size());
+  }
+  return change;
+}
+
 std::vector<std::string> WaitForCommits(OperatorClient& client, const AddressChange& change,
                                         Duration timeout) {
   PendingSlices pending(change);

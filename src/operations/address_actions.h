@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -37,6 +38,12 @@ absl::StatusOr<AddressChange> ReleaseAddress(OperatorClient& client, Ipv4Address
                                              std::optional<TenantId> expected_tenant);
 absl::StatusOr<AddressChange> DrainAddress(OperatorClient& client, Ipv4Address address,
                                            bool is_drained);
+
+// Assigns or releases the addresses of many different tenants, in few transactions. Returns the
+// last change of the non-empty `assignments`.
+absl::StatusOr<AddressChange> ChangeAssignments(
+    OperatorClient& client, std::span<const std::pair<TenantId, Ipv4Address>> assignments,
+    bool is_assigned);
 
 // Waits until every slice has committed `change`. Returns the prefixes of those that have not after
 // `timeout`.
