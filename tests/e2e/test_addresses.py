@@ -89,8 +89,8 @@ def test_addresses_survive_a_crash_and_the_removal_of_their_shard(start_cluster,
     traffic.audit_flows()
     assert get_addresses(flows) == {address}
     endpoint = "{}:{}".format(*flows[0].public_endpoint)
-    assert cluster.run_json("session", "whois", endpoint)["vm"] == 1000
-    assert cluster.run_json("session", "whois", endpoint, "--at", int(time.time()) - 1)["vm"] == 1000
+    for options in ([], ["--at", int(time.time()) - 1]):
+        assert cluster.run_json("session", "whois", endpoint, *options)["vm"] == 1000
 
 
 def test_shared_addresses_are_added_and_drained_and_a_full_one_refuses(start_cluster,
