@@ -274,6 +274,26 @@ Action ReadDatagram(const Context& context, const auto& frame, const uint8_t* be
   return ClassifyDatagram(state.header);
 }
 
+// Behind a virtual device, a datagram's UDP checksum may still be left to the NIC. The kernel
+// forgets that only if TC removes the UDP header, and would otherwise write the sum into another
+// packet.
+bool MayHavePartialChecksum(const uint8_t* frame) {
+  const uint8_t* addresses = frame + kIpOffset + packet::ipv4::kSourceOffset;
+  const uint8_t* udp_header = frame + bpf::kUdpOffset;
+  return Load16(udp_header + packet::udp::kChecksumOffset) ==
+         packet::FoldSum(uint64_t{Load32(addresses)} + Load32(addresses + sizeof(Ipv4Address)) +
+                         ToNumber(packet::Protocol::kUdp) +
+                         Load16(udp_header + packet::udp::kLengthOffset));
+}
+
+// Returns the TC action that sends the answer into which a received frame has been turned.
+int SendAnswer(const SocketBuffer& frame, uint32_t cpu_index) {
+  // See MayHavePartialChecksum().
+  return frame.AdjustRoom(-kDatagramOffset, 0) && frame.AdjustRoom(kDatagramOffset, 0)
+             ? SendDatagram(&frame.context(), cpu_index)
+             : TC_ACT_SHOT;
+}
+
 int ReceiveMarkedFrame(const SocketBuffer& frame, const Context& context,
                        const DeliveryMarker& marker) {
   PacketState& state = context.state;
@@ -309,8 +329,7 @@ int ReceiveDelivery(const SocketBuffer& frame, const Context& context) {
                                                                 state.head.bytes.data());
   if (has_answer && state.verdict.keeps_copy) KeepCopy(&frame.context(), cpu_index, kPacketOffset);
   ReportEvent(cpu_index, 0);
-  if (!has_answer) return TC_ACT_SHOT;
-  return SendDatagram(&frame.context(), cpu_index);
+  return has_answer ? SendAnswer(frame, cpu_index) : TC_ACT_SHOT;
 }
 
 int ReceiveProbe(const SocketBuffer& frame, const Context& context, CpuState& cpu) {
@@ -329,7 +348,7 @@ int ReceiveProbe(const SocketBuffer& frame, const Context& context, CpuState& cp
   if (!frame.Resize(kPacketOffset + state.head.size)) return TC_ACT_UNSPEC;
   if (!frame.WriteBytes<kMaxPacketSize>(kPacketOffset, state.head.size, bytes)) return TC_ACT_SHOT;
   ReportEvent(cpu_index, 0);
-  return SendDatagram(&frame.context(), cpu_index);
+  return SendAnswer(frame, cpu_index);
 }
 
 }  // namespace
@@ -408,8 +427,11 @@ extern "C" __attribute__((section("xdp.frags"), used)) int verify_underlay(xdp_m
     bpf::Frame frame(buffer);
     const PacketState& state = context.state;
     const auto* underlay_entry = KernelMemory::GetEntry<UnderlayEntry>(0);
-    if (underlay_entry == nullptr ||
-        ReadDatagram(context, frame, frame.GetBegin(), frame.GetEnd()) != Action::kDeliver ||
+    const uint8_t* outer = frame.GetBegin();
+    const uint8_t* end = frame.GetEnd();
+    if (underlay_entry == nullptr || outer + kDatagramOffset > end ||
+        MayHavePartialChecksum(outer) ||
+        ReadDatagram(context, frame, outer, end) != Action::kDeliver ||
         IsReachabilityQuery(state.head)) {
       return XDP_PASS;
     }

@@ -101,7 +101,7 @@ class HostDevicesTest : public os::NetworkNamespaceFixture {
     ASSERT_TRUE(os::RunInNetworkNamespace(path, [&] {
                   RunCommand("ip address add 192.0.2.2/24 dev port0");
                   RunCommand("ip link set port0 up");
-                  RunCommand("ethtool -K port0 tx-udp-segmentation off");
+                  RunCommand("ethtool -K port0 tx off");
                   fabric_.emplace(io::UdpSocket::Open({kRouter.address, 7401}).value());
                   return absl::OkStatus();
                 }).ok());
@@ -135,6 +135,19 @@ class HostDevicesTest : public os::NetworkNamespaceFixture {
     ASSERT_EQ(path_->AttachToUnderlay(if_nametoindex("nic0")), absl::OkStatus());
     ASSERT_EQ(path_->AttachXdp(if_nametoindex("nic0")), absl::OkStatus());
     ASSERT_EQ(path_->AttachToVmDevice(if_nametoindex("tap0")), absl::OkStatus());
+  }
+  void EnableChecksumOffload() const {
+    ASSERT_TRUE(os::RunInNetworkNamespace(os::GetDescriptorPath(fabric_namespace_), [] {
+                  RunCommand("ethtool -K port0 tx on");
+                  return absl::OkStatus();
+                }).ok());
+  }
+  // Makes GRO wait for a stream's next segment, as it does while a NIC has a backlog.
+  static void DelayGroFlush() {
+    const os::TemporaryDirectory sysfs;
+    ASSERT_EQ(mount("sysfs", sysfs.GetPath().c_str(), "sysfs", 0, nullptr), 0);
+    std::ofstream(sysfs.GetPath() / "class/net/nic0/gro_flush_timeout") << 500'000'000;
+    ASSERT_EQ(umount2(sysfs.GetPath().c_str(), MNT_DETACH), 0);
   }
   void StopAgent() {
     agent_.reset();
@@ -192,6 +205,10 @@ class HostDevicesTest : public os::NetworkNamespaceFixture {
     const auto headers = LoadUnaligned<TapHeaders>(frame.data());
     EXPECT_EQ(headers.destination, TapHeaders().source);
     EXPECT_EQ(headers.source, TapHeaders().destination);
+    // A checksum that is left to the guest must be that of the packet's transport header.
+    if ((headers.flags & 1) != 0) {
+      EXPECT_EQ(headers.checksum_start, ETH_HLEN + packet::ipv4::kMinHeaderSize);
+    }
     return {frame.begin() + sizeof(headers), frame.end()};
   }
 
@@ -283,6 +300,7 @@ TEST_F(HostDevicesTest, DeliveriesReachTheTapDeviceMergedOnlyWithXdp) {
   const PacketBuffer large = BuildInbound(
       {.tcp_flags = tcp::kAck, .payload = std::string(AsStringView(BuildLargePacket()))});
   const std::vector<Buffer> segments = ListSegments(large);
+  DelayGroFlush();
   for (const bool uses_xdp : {true, false}) {
     if (!uses_xdp) path_->DetachXdp(if_nametoindex("nic0"));
     Buffer train;
@@ -303,6 +321,7 @@ TEST_F(HostDevicesTest, DeliveriesReachTheTapDeviceMergedOnlyWithXdp) {
 
 TEST_F(HostDevicesTest, ProgramsAnswerProbesAndQueriesWithoutAnAgent) {
   StopAgent();
+  EnableChecksumOffload();
   for (const size_t size : {16, 21, 1396}) {
     Buffer body(size);
     for (uint8_t& byte : body) byte = random_();
@@ -316,6 +335,13 @@ TEST_F(HostDevicesTest, ProgramsAnswerProbesAndQueriesWithoutAnAgent) {
   EXPECT_THAT(ReceiveBodies(1).at(0),
               ElementsAreArray(packet::BuildReachabilityMessage(
                   packet::IcmpError::kReachabilityAnswer, flow, SliceId{3}, buffer)));
+}
+
+TEST_F(HostDevicesTest, PartialChecksumOfADatagramDoesNotReachTheVm) {
+  EnableChecksumOffload();
+  const PacketBuffer packet = BuildInbound({.protocol = Protocol::kUdp, .payload = "reply"});
+  SendToHost(MakeDatagram(packet));
+  EXPECT_EQ(ReceiveAtVm(), packet);
 }
 
 TEST_F(HostDevicesTest, OtherDatagramsReachTheirSockets) {
@@ -377,6 +403,18 @@ TEST_F(HostDevicesTest, CopiesEqualTheNewestDatagrams) {
   ASSERT_THAT(copies.size(), testing::AllOf(testing::Gt(1500), testing::Lt(sent.size())));
   EXPECT_TRUE(std::equal(copies.rbegin(), copies.rend(), sent.rbegin()));
   EXPECT_EQ(path_->copies().GetOverflowCount(), 1);
+}
+
+TEST_F(HostDevicesTest, FloodForTheAgentLeavesRoomInItsQueue) {
+  const PacketBuffer oversize = BuildOutbound({.payload = std::string(1400, 'x')});
+  for (size_t size = 0; size < kAgentQueueSize; size += oversize.size()) SendFromVm(oversize);
+  size_t queued_size = 0;
+  while (
+      !path_->ReadEvents([&](const AgentEvent&, Bytes packet) { queued_size += packet.size(); })) {
+  }
+  EXPECT_LT(queued_size, kAgentQueueSize * 3 / 4);
+  EXPECT_EQ(GetDropCount("agent_queue_full"),
+            kAgentQueueSize / oversize.size() + 1 - queued_size / oversize.size());
 }
 
 TEST_F(HostDevicesTest, NewProgramsAndNewTablesLoseNoPacket) {
