@@ -81,30 +81,14 @@ absl::StatusOr<std::string> FindInterfaceOfAddress(Ipv4Address address) {
 }
 
 // Netlink has the same counter, but would wait for every reconfiguration of the machine's network.
-std::map<std::string, uint64_t> ReadTransmitDropCounts() {
+uint64_t ReadTransmitDropCount(const std::string& name) {
   constexpr size_t kTransmitDropColumn = 12;
-  std::map<std::string, uint64_t> counts;
   std::ifstream file("/proc/thread-self/net/dev");
   for (std::string line; std::getline(file, line);) {
     const std::vector<std::string> columns = absl::StrSplit(line, ' ', absl::SkipEmpty());
-    if (const std::string& label = columns.at(0); label.ends_with(':')) {
-      counts[label.substr(0, label.size() - 1)] = std::stoull(columns.at(kTransmitDropColumn));
-    }
+    if (columns.at(0) == name + ':') return std::stoull(columns.at(kTransmitDropColumn));
   }
-  return counts;
-}
-
-uint64_t ReadTransmitDropCount(const std::string& name) { return ReadTransmitDropCounts()[name]; }
-
-absl::StatusOr<uint64_t> ReadTransmitCount(const std::string& name) {
-  ASSIGN_OR_RETURN(NetlinkSocket netlink, NetlinkSocket::Open());
-  mnl_attr_put_strz(netlink.BeginRequest(RTM_GETLINK, 0, ifinfomsg{}), IFLA_IFNAME, name.c_str());
-  uint64_t count = 0;
-  RETURN_IF_ERROR(netlink.SendRequest("cannot read the counters of " + name, [&](auto& reply) {
-    const Bytes counters = FindAttribute(GetAttributes(reply, sizeof(ifinfomsg)), IFLA_STATS64);
-    count = LoadUnaligned<uint64_t>(&counters[offsetof(rtnl_link_stats64, tx_packets)]);
-  }));
-  return count;
+  return 0;
 }
 
 absl::StatusOr<NetworkInterface> NetworkInterface::Open(const std::string& name) {

@@ -35,11 +35,6 @@ absl::StatusOr<std::string> FindInterfaceOfAddress(Ipv4Address address);
 // Returns the packets that the interface `name` of the current network namespace has dropped
 // instead of sending them, or 0 if it does not exist.
 uint64_t ReadTransmitDropCount(const std::string& name);
-// The same for every interface, by name.
-std::map<std::string, uint64_t> ReadTransmitDropCounts();
-// Returns the packets that the interface `name` of the current network namespace has sent. A TUN
-// device counts a packet when a process reads it.
-absl::StatusOr<uint64_t> ReadTransmitCount(const std::string& name);
 
 // Configures one interface of the network namespace in which it was opened. Changes need
 // CAP_NET_ADMIN.

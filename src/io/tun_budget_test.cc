@@ -1,4 +1,4 @@
-// The devices of a host agent get equal shares of an iteration, counted in packets.
+// A device gets a fixed share of an iteration, counted in packets.
 
 #include <gtest/gtest.h>
 
@@ -17,11 +17,6 @@ class TunBudgetTest : public os::NetworkNamespaceFixture {
     RunCommand("ip address replace 192.0.2.1/24 dev tun");
     RunCommand("ip link set tun up txqueuelen 10000");
     size_t count = 0;
-    device->SetLargePacketHandler(
-        [&](std::span<const Bytes> earlier_packets, const packet::LargePacket& packet) {
-          count += earlier_packets.size() + packet.CountSegments();
-          return true;
-        });
     const std::string bytes(segment_size * segments_per_send, 'x');
     const DatagramTrain train = {{Ipv4Address::FromOctets(192, 0, 2, 2), 9},
                                  SocketIndex::kPrimary,

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <linux/if_tun.h>
 #include <sys/ioctl.h>
-#include <sys/stat.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -25,8 +24,6 @@ using QueueMode = TunDevice::QueueMode;
 // The budget of one ReadPackets() call, so that a flooded device cannot starve other inputs.
 // It counts segments, of which one read can give thousands.
 constexpr int64_t kPacketBudget = 256;
-// Smaller segments cost more than their bytes suggest, so they count against the batch's own limit.
-constexpr size_t kMinHandledSegmentSize = 512;
 
 constexpr unsigned kTcpOffloads = TUN_F_CSUM | TUN_F_TSO4 | TUN_F_TSO_ECN;
 constexpr unsigned kUdpOffloads = 0x60;  // TUN_F_USO4 and TUN_F_USO6, from Linux 6.2.
@@ -74,22 +71,7 @@ int EnableOffloads(int descriptor) {
   return ioctl(descriptor, TUNSETOFFLOAD, kTcpOffloads);  // Debian 12 has Linux 6.1.
 }
 
-// Whether `descriptor` is a queue of the device `name` in the current network namespace.
-bool IsQueueOf(const os::FileDescriptor& descriptor, const std::string& name) {
-  ifreq request{};
-  if (ioctl(descriptor.Get(), TUNGETIFF, &request) != 0 || request.ifr_name != name) return false;
-  const os::FileDescriptor network_namespace(ioctl(descriptor.Get(), TUNGETDEVNETNS));
-  struct stat actual {};
-  struct stat expected {};
-  return fstat(network_namespace.Get(), &actual) == 0 &&
-         stat("/proc/thread-self/ns/net", &expected) == 0 && actual.st_ino == expected.st_ino;
-}
-
-absl::StatusOr<os::FileDescriptor> OpenQueue(const std::string& name, QueueMode queue_mode,
-                                             std::span<os::FileDescriptor> descriptors) {
-  for (os::FileDescriptor& descriptor : descriptors) {
-    if (descriptor.IsValid() && IsQueueOf(descriptor, name)) return std::move(descriptor);
-  }
+absl::StatusOr<os::FileDescriptor> OpenQueue(const std::string& name, QueueMode queue_mode) {
   os::FileDescriptor descriptor(open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC));
   RETURN_IF_ERROR(os::CheckSystemCall(descriptor.Get(), "cannot open /dev/net/tun"));
   ifreq request{};
@@ -110,10 +92,10 @@ std::string_view GetName(TunCounter counter) {
   return kNames[ToNumber(counter)];
 }
 
-absl::StatusOr<std::unique_ptr<TunDevice>> TunDevice::Open(
-    const std::string& name, QueueMode queue_mode, std::span<os::FileDescriptor> descriptors) {
+absl::StatusOr<std::unique_ptr<TunDevice>> TunDevice::Open(const std::string& name,
+                                                           QueueMode queue_mode) {
   RETURN_IF_ERROR(ValidateInterfaceName(name));
-  ASSIGN_OR_RETURN(os::FileDescriptor descriptor, OpenQueue(name, queue_mode, descriptors));
+  ASSIGN_OR_RETURN(os::FileDescriptor descriptor, OpenQueue(name, queue_mode));
   // Any local user could open a persistent device without an owner, while no process holds it.
   RETURN_IF_ERROR(os::CheckSystemCall(ioctl(descriptor.Get(), TUNSETOWNER, uint64_t{geteuid()}),
                                       "cannot set the owner of {}", name));
@@ -138,16 +120,14 @@ absl::Status TunDevice::MakePersistent() {
 }
 
 absl::StatusOr<PacketBatch> TunDevice::ReadPackets() {
-  // Shared by the devices of a thread, of which a host agent has one for each VM.
+  // Shared by the devices of a thread.
   thread_local std::vector<uint8_t> buffer(sizeof(VirtioHeader) + packet::ipv4::kMaxPacketSize);
   thread_local packet::Segmenter segmenter;
   segmenter.Clear();
   size_t byte_count = 0;
   packet_credit_ = std::min(packet_credit_ + kPacketBudget, kPacketBudget);
   while (packet_credit_ > 0 && byte_count < kReadByteLimit && segmenter.HasRoom()) {
-    ++*read_count_;
     const ssize_t size = read(descriptor_.Get(), buffer.data(), buffer.size());
-    if (size < 0) --*read_count_;
     if (size < 0 && errno == EAGAIN)
       return PacketBatch{segmenter.GetPackets(), InputState::kDrained};
     if (size < 0 && errno == EBADFD) return MakeFailedPrecondition("the TUN device was deleted");
@@ -167,11 +147,6 @@ bool TunDevice::HandleMessage(MutableBytes message, packet::Segmenter& batch) {
   packet::CompleteTotalSize(bytes, offload);
   const std::optional<packet::LargePacket> large_packet = ParseLargePacket(bytes, offload);
   if (large_packet) packet_credit_ -= std::max<int64_t>(large_packet->CountSegments(), 1) - 1;
-  if (large_packet && large_packet_handler_ && offload.segment_size >= kMinHandledSegmentSize) {
-    const bool is_consumed = large_packet_handler_(batch.GetPackets(), *large_packet);
-    batch.Clear();
-    if (is_consumed) return true;
-  }
   return batch.AddPacket(bytes, offload);
 }
 

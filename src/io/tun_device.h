@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -24,7 +23,7 @@ enum class TunCounter : uint8_t {
 };
 std::string_view GetName(TunCounter counter);
 
-// How much a host agent reads from a device or its socket before it flushes its output. With much
+// How much a worker reads from a device or its socket before it flushes its output. With much
 // more, a TCP window travels as one batch, and the nodes of its path work in turn.
 inline constexpr size_t kReadByteLimit = 512 << 10;
 
@@ -34,22 +33,15 @@ struct PacketBatch {
 };
 
 // One queue of a TUN device. It exchanges up to 64 KB of a stream with the kernel in one system
-// call, and segments or coalesces it, unless its user handles large packets.
+// call, and segments or coalesces it.
 class TunDevice final : public PacketSink {
  public:
   enum class QueueMode : uint8_t { kSingle, kMultiple };
 
-  // Consumes the packets that were read before `packet`. Returns whether it has consumed `packet`
-  // too; otherwise its segments join the batch.
-  using LargePacketHandler = std::function<bool(std::span<const Bytes> earlier_packets,
-                                                const packet::LargePacket& packet)>;
-
   // Opens a queue of the device `name` in the current network namespace, and creates the device if
-  // it is missing. `queue_mode` must match that of an existing device. Takes the queue from
-  // `descriptors` if that has one.
-  static absl::StatusOr<std::unique_ptr<TunDevice>> Open(
-      const std::string& name, QueueMode queue_mode,
-      std::span<os::FileDescriptor> descriptors = {});
+  // it is missing. `queue_mode` must match that of an existing device.
+  static absl::StatusOr<std::unique_ptr<TunDevice>> Open(const std::string& name,
+                                                         QueueMode queue_mode);
 
   explicit TunDevice(os::FileDescriptor descriptor) : descriptor_(std::move(descriptor)) {}
 
@@ -62,14 +54,6 @@ class TunDevice final : public PacketSink {
   // Reads a bounded batch without blocking. It is valid until the thread's next read from any
   // device. An error is permanent, such as the deletion of the device.
   absl::StatusOr<PacketBatch> ReadPackets();
-  void SetLargePacketHandler(LargePacketHandler handler) {
-    large_packet_handler_ = std::move(handler);
-  }
-
-  // Each packet that is read increments `count`, which must stay valid. It is incremented before
-  // the read, so it may be too high by one if the process is killed.
-  void SetReadCounter(uint64_t& count) { read_count_ = &count; }
-  uint64_t& GetReadCounter() { return *read_count_; }
 
   void WritePacket(Bytes packet) override;
   // Writes what WritePacket() has queued.
@@ -83,10 +67,7 @@ class TunDevice final : public PacketSink {
 
   os::FileDescriptor descriptor_;
   packet::Coalescer coalescer_;
-  LargePacketHandler large_packet_handler_;
   int64_t packet_credit_ = 0;  // Negative while earlier reads exceed the budget.
-  uint64_t own_read_count_ = 0;
-  uint64_t* read_count_ = &own_read_count_;
   Counters<TunCounter> counters_;
 };
 

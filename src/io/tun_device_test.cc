@@ -59,25 +59,6 @@ TEST_F(TunDeviceTest, UdpTrainIsReadAsOrdinaryPackets) {
   EXPECT_THAT(TransferDatagrams("aaabbbc"), ElementsAre("aaa", "bbb", "c"));
 }
 
-TEST_F(TunDeviceTest, LargePacketHandlerGetsEarlierPacketsFirstAndMayDecline) {
-  OpenDevice();
-  std::vector<size_t> consumed_sizes;
-  device_->SetLargePacketHandler(
-      [&](std::span<const Bytes> earlier_packets, const packet::LargePacket& packet) {
-        for (const Bytes bytes : earlier_packets) {
-          consumed_sizes.push_back(packet::ParsePacket(bytes).GetPayload().size());
-        }
-        if (packet.CountSegments() > 2) return false;
-        consumed_sizes.push_back(packet.view.GetPayload().size());
-        return true;
-      });
-  for (const size_t size : {1, 1500, 2, 2500, 3}) SendDatagrams(std::string(size, 'x'), 1000);
-  const PacketBatch batch = device_->ReadPackets().value();
-  if (consumed_sizes.empty()) GTEST_SKIP() << "UDP segmentation offload needs Linux 6.2";
-  EXPECT_THAT(consumed_sizes, ElementsAre(1, 1500, 2));
-  EXPECT_EQ(batch.packets.size(), 4);
-}
-
 TEST_F(TunDeviceTest, TsoFrameWithATotalLengthOfZeroIsSegmented) {
   OpenDevice();
   const std::string first(100, 'a');

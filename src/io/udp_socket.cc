@@ -281,20 +281,8 @@ absl::StatusOr<std::unique_ptr<UdpTransport>> UdpTransport::Open(
   return std::make_unique<UdpTransport>(std::move(sockets));
 }
 
-absl::Status UdpTransport::OpenFlowSockets() {
-  const UdpSocket& primary = sockets_.front();
-  while (flow_sockets_.size() < DatagramTrain::kFlowPortCount) {
-    ASSIGN_OR_RETURN(UdpSocket socket, UdpSocket::Open({primary.GetLocalEndpoint().address, 0},
-                                                       primary.GetBufferBytes()));
-    SetOption(socket.GetDescriptor(), SOL_SOCKET, SO_RCVBUF, 0);  // Nothing reads it.
-    flow_sockets_.push_back(std::move(socket));
-  }
-  return absl::OkStatus();
-}
-
 UdpSocket& UdpTransport::SelectSocket(const DatagramTrain& train) {
-  return train.flow_port_index && !flow_sockets_.empty() ? flow_sockets_.at(*train.flow_port_index)
-                                                         : sockets_.at(ToNumber(train.socket));
+  return sockets_.at(ToNumber(train.socket));
 }
 
 void UdpTransport::Send(std::span<const DatagramTrain> trains) {
@@ -310,7 +298,6 @@ void UdpTransport::Send(std::span<const DatagramTrain> trains) {
 
 void UdpTransport::AddDropCounters(CounterMap& total) const {
   for (const UdpSocket& socket : sockets_) socket.AddDropCounters(total);
-  for (const UdpSocket& socket : flow_sockets_) socket.AddDropCounters(total);
 }
 
 }  // namespace shardnat::io

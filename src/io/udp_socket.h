@@ -119,9 +119,6 @@ class UdpTransport final : public DatagramSender {
 
   void Send(std::span<const DatagramTrain> trains) override;
 
-  // Opens the sockets for DatagramTrain::flow_port_index, on free ports of the primary address.
-  absl::Status OpenFlowSockets();
-
   // Indexed by SocketIndex.
   std::span<const UdpSocket> GetSockets() const { return sockets_; }
   void AddDropCounters(CounterMap& total) const;
@@ -130,7 +127,6 @@ class UdpTransport final : public DatagramSender {
   UdpSocket& SelectSocket(const DatagramTrain& train);
 
   std::vector<UdpSocket> sockets_;
-  std::vector<UdpSocket> flow_sockets_;
 };
 
 }  // namespace shardnat::io

@@ -40,24 +40,6 @@ TEST(UdpSocketTest, TrainArrivesAsItsDatagramsFromTheChosenSocket) {
               ::testing::ElementsAre("aaa", "bbb", "c"));
 }
 
-TEST(UdpSocketTest, EachFlowPortIndexHasItsOwnSourcePort) {
-  const UdpSocket receiver = UdpSocket::Open(kLoopback).value();
-  const auto transport = UdpTransport::Open({kLoopback}).value();
-  ASSERT_TRUE(transport->OpenFlowSockets().ok());
-  std::vector<DatagramTrain> trains(
-      4, {receiver.GetLocalEndpoint(), SocketIndex::kPrimary, 1, AsBytes("x")});
-  trains[1].flow_port_index = trains[3].flow_port_index = 0;
-  trains[2].flow_port_index = 1;
-  transport->Send(trains);
-  ReceiveBatch batch;
-  batch.ReadSocket(receiver, SocketIndex::kPrimary);
-  const std::span<const Datagram> datagrams = batch.GetDatagrams();
-  ASSERT_EQ(datagrams.size(), 4);
-  EXPECT_EQ(datagrams[0].source, transport->GetSockets()[0].GetLocalEndpoint());
-  EXPECT_NE(datagrams[1].source, datagrams[2].source);
-  EXPECT_EQ(datagrams[1].source, datagrams[3].source);
-}
-
 TEST(UdpSocketTest, EachDatagramOfATrainHasItsWaitTime) {
   const UdpSocket receiver = UdpSocket::Open(kLoopback).value();
   receiver.MeasureWaitTimes();

@@ -36,7 +36,6 @@ absl::Status RouterServer::StartRouter() {
         uplink_->GetQueue(), {[this](Time now, std::span<const Bytes> packets) {
                                 GetCore(0).ReceivePlainPackets(now, now, packets);
                               },
-                              [](Time, const packet::LargePacket&) { return false; },
                               [this](const absl::Status& error) { ReportFatalError(error); }}));
   }
   auto core = std::make_unique<fabric::Router>(config.fabric, tables, Random::CreateFromEntropy(),

@@ -25,12 +25,6 @@ Worker::Worker(int index, std::unique_ptr<io::EventLoop> loop,
       core_id_(loop_->AddCore(*this)) {}
 
 absl::Status Worker::AddDevice(io::TunDevice& device, DeviceHandler handler) {
-  device.SetLargePacketHandler(
-      [handler](std::span<const Bytes> earlier_packets, const packet::LargePacket& packet) {
-        const Time now = os::ReadClock();
-        if (!earlier_packets.empty()) handler.receive_packets(now, earlier_packets);
-        return handler.try_receive_large_packet(now, packet);
-      });
   RETURN_IF_ERROR(loop_->AddInput(
       core_id_, device.GetDescriptor(), [this, &device, handler = std::move(handler)] {
         const absl::StatusOr<io::PacketBatch> batch = device.ReadPackets();
@@ -44,12 +38,6 @@ absl::Status Worker::AddDevice(io::TunDevice& device, DeviceHandler handler) {
       }));
   devices_.push_back(&device);
   return absl::OkStatus();
-}
-
-void Worker::RemoveDevice(io::TunDevice& device) {
-  loop_->RemoveInput(device.GetDescriptor());
-  device.AddDropCounters(removed_device_drops_);
-  std::erase(devices_, &device);
 }
 
 absl::Status Worker::AddDatagramInput(const DatagramInput& input) {
@@ -70,7 +58,6 @@ void Worker::AddDropCounters(CounterMap& total) {
   for (const DatagramInput& input : datagram_inputs_) input.add_drop_counters(total);
   for (const Output& output : outputs_) output.add_drop_counters(total);
   transport_->AddDropCounters(total);
-  AddCounters(removed_device_drops_, total);
   for (const io::TunDevice* device : devices_) device->AddDropCounters(total);
 }
 

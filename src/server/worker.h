@@ -17,8 +17,6 @@ class Worker final : private NodeCore, private DatagramSender {
  public:
   struct DeviceHandler {
     std::function<void(Time now, std::span<const Bytes> packets)> receive_packets;
-    // Returns false to get the segments through `receive_packets` instead.
-    std::function<bool(Time now, const packet::LargePacket& packet)> try_receive_large_packet;
     // Called once, after which the worker no longer reads the device.
     std::function<void(const absl::Status& error)> report_failure;
   };
@@ -57,9 +55,8 @@ class Worker final : private NodeCore, private DatagramSender {
   int GetSocketBufferBytes() const { return transport_->GetSockets().front().GetBufferBytes(); }
   io::Mailbox& GetMailbox() { return loop_->GetMailbox(); }
 
-  // Reads `device`, and flushes it after each poll. It must stay valid until its removal or Stop().
+  // Reads `device`, and flushes it after each poll. It must stay valid until Stop().
   absl::Status AddDevice(io::TunDevice& device, DeviceHandler handler);
-  void RemoveDevice(io::TunDevice& device);
   absl::Status AddDatagramInput(const DatagramInput& input);
   // An event on `descriptor` starts an iteration.
   absl::Status SetLastInput(int descriptor, LastReader read);
@@ -101,7 +98,6 @@ class Worker final : private NodeCore, private DatagramSender {
   LastReader read_last_input_;
   std::vector<Output> outputs_;
   std::vector<DatagramTrain> socket_trains_;
-  CounterMap removed_device_drops_;
   std::thread thread_;
 };
 
