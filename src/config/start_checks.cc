@@ -1,8 +1,10 @@
 #include "config/start_checks.h"
 
 #include <linux/if_tun.h>
+#include <linux/magic.h>
 #include <linux/rtnetlink.h>
 #include <sys/socket.h>
+#include <sys/vfs.h>
 
 #include <algorithm>
 #include <array>
@@ -153,7 +155,15 @@ absl::StatusOr<Warnings> CheckMachine(const HostConfig& config) {
   ASSIGN_OR_RETURN(const VmChanges changes, VmChanges::Load(config.vm_changes_file));
   // A VM's missing network namespace is no error: the agent starts without that device.
   RETURN_IF_ERROR(ValidateVms(config.core.id, changes.ApplyTo(config.vms)));
-  return Warnings();
+  // A service manager may create a missing one at the start.
+  const std::filesystem::path& directory = config.node.bpf_directory;
+  struct statfs file_system {};
+  if (statfs(directory.c_str(), &file_system) != 0 || file_system.f_type == BPF_FS_MAGIC) {
+    return Warnings();
+  }
+  return Warnings{fmt::format(
+      "bpf_directory: {} is not in a BPF file system, so each start loses the flow table",
+      directory.native())};
 }
 
 }  // namespace shardnat::config

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from harness.cluster import SERVER_ADDRESS
+from harness.cluster import BINARY, SERVER_ADDRESS
 from harness.waiting import wait_until
 
 
@@ -144,3 +144,42 @@ def test_flows_open_and_continue_without_an_agent(start_cluster, start_traffic):
         cluster.run("cluster", commands[1], "host-0")
     traffic.audit_flows(allow_loss=False)
     assert cluster.get_node_status("host-0")["counters"]["packets_to_agent"] == 0
+
+
+def test_unload_or_crash_removes_the_programs_and_tables(start_cluster, start_traffic):
+    cluster = start_cluster(shards=2, hosts=1, tenants=1)
+    config = cluster.state_directory / "nodes/host-0/config.toml"
+    pins = Path(f"/run/{cluster.description['namespace_prefix']}runtime/bpf/host-0")
+    unload = (BINARY, "host", "unload", "--config", config)
+
+    def has_data_path():
+        filters = cluster.run_in("host-0", "tc", "filter", "show", "dev", "eth0", "ingress").stdout
+        link = cluster.run_in("host-0", "ip", "link", "show", "eth0").stdout
+        [result] = {pins.exists(), "bpf" in filters, "xdp" in link}
+        return result
+
+    assert "stop the agent" in cluster.run_in("host-0", *unload, check=False).stderr
+    cluster.stop_node("host-0")
+    assert has_data_path()
+    cluster.run_in("host-0", *unload)
+    assert not has_data_path()
+    cluster.start_node("host-0")
+    cluster.crash_node("host-0")
+    assert not has_data_path()
+    cluster.start_node("host-0")
+    start_traffic(cluster).open_flows(4)
+
+
+def test_agent_without_a_bpf_file_system_warns_and_forwards(start_cluster, start_traffic, tmp_path):
+    setting = f"--set=bpf_directory={tmp_path}"
+    cluster = start_cluster(shards=2, hosts=1, tenants=1)
+    config = cluster.state_directory / "nodes/host-0/config.toml"
+    check = cluster.run_in("host-0", BINARY, "host", "check", "--config", config, setting)
+    assert "not in a BPF file system" in check.stderr
+    cluster.crash_node("host-0")
+    cluster.run("cluster", "start", "host-0", setting)
+    traffic = start_traffic(cluster)
+    traffic.open_flows(4)
+    cluster.run("cluster", "kill", "host-0")
+    traffic.audit_flows(allow_loss=False)
+    assert "flow_tables_not_stored" in (cluster.state_directory / "logs/host-0.log").read_text()

@@ -143,6 +143,14 @@ absl::Status RunNode(const config::Source& source) {
   return node->Run();
 }
 
+absl::Status UnloadHost(const Context& context, const config::Source& source) {
+  ASSIGN_OR_RETURN(const config::HostConfig config, config::LoadHostConfig(source));
+  RETURN_IF_ERROR(server::HostServer::UnloadDataPath(config));
+  context.PrintResult({{"id", config.node.name}, {"unloaded", true}},
+                      config.node.name + " carries no packet until its next start.");
+  return absl::OkStatus();
+}
+
 template <typename NodeServer, auto LoadConfig>
 void AddProcessCommands(CLI::App& group) {
   const auto source = std::make_shared<config::Source>();
@@ -159,7 +167,13 @@ void AddProcessCommands(CLI::App& group) {
   CLI::App& reload = AddCommand(
       group, "reload", "Reload the node that runs on this machine",
       [source](const Context& context) { return ReloadLocalNode<LoadConfig>(context, *source); });
-  for (CLI::App* command : {&run, &check, &reload}) {
+  std::vector commands = {&run, &check, &reload};
+  if constexpr (std::is_same_v<NodeServer, server::HostServer>) {
+    commands.push_back(&AddCommand(
+        group, "unload", "Remove the programs and tables of a stopped agent from the kernel",
+        [source](const Context& context) { return UnloadHost(context, *source); }));
+  }
+  for (CLI::App* command : commands) {
     command
         ->add_option_function<std::string>(
             "--config", [source](const std::string& path) { source->path = path; },
