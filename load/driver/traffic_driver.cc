@@ -75,7 +75,7 @@ absl::StatusOr<std::unique_ptr<TrafficDriver>> TrafficDriver::Create(
   RaiseSessionPriority(thread_count);
   for (const auto& thread : driver->threads_) thread->Start();
   for (size_t index = 0; index < share.cpus.size(); ++index) {
-    const auto pin_thread = [&] { return os::PinThreadToCpu(share.cpus[index]); };
+    const auto pin_thread = [&] { return driver->threads_[index]->TakeCpu(share.cpus[index]); };
     RETURN_IF_ERROR(driver->threads_[index]->CallOnThread(pin_thread));
   }
   const size_t heap_bytes =

@@ -80,6 +80,12 @@ absl::Status TrafficThread::CallOnThread(const std::function<absl::Status()>& ta
   return status;
 }
 
+absl::Status TrafficThread::TakeCpu(int cpu) {
+  // At this rate the thread would wake for a new flow in every poll interval anyway.
+  polls_continuously_ = GetArrivalRate() * ToSeconds(kMaxPollInterval) >= 1;
+  return os::PinThreadToCpu(cpu);
+}
+
 bool TrafficThread::CheckReadiness() {
   std::erase_if(unready_hosts_, [](const SimulatedHost* host) { return host->IsReady(); });
   return unready_hosts_.empty();
@@ -214,6 +220,7 @@ Time TrafficThread::Poll(Time now, InputState /*input_state*/) {
   const Micros next_time = generator_.RunTimers(context_.ToRunTime(os::ReadClock()));
   server_queue_->FlushPackets();
   context_.injector->FlushFrames();
+  if (polls_continuously_) return now;
   return context_.run_start + std::min(next_time, context_.ToRunTime(deadline));
 }
 

@@ -45,6 +45,9 @@ class TrafficThread final : private NodeCore, private PacketOutput {
 
   // Whether each host has been ready in this call or an earlier one.
   bool CheckReadiness();
+  // A busy thread then never sleeps during the run, because a virtual CPU that halts can resume
+  // late.
+  absl::Status TakeCpu(int cpu);
   void SetRunStart(Time time) { context_.run_start = time; }
   Generator& GetGenerator() { return generator_; }
   // Returns nullptr for a host of another thread or process.
@@ -94,6 +97,7 @@ class TrafficThread final : private NodeCore, private PacketOutput {
   // The kernel's work for a packet falls on its sender's CPU, and one host can have more traffic
   // than a thread's share. Such a thread lets the others send its servers' packets.
   bool delegates_server_output_ = false;
+  bool polls_continuously_ = false;
   std::vector<ServerTraffic> outgoing_traffic_;  // Indexed like group_.
   ServerTraffic accepted_traffic_;
   std::mutex incoming_mutex_;
