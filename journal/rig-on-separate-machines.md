@@ -6,3 +6,62 @@ One machine carries an eighth of the brief's load, on one kernel and one clock. 
 
 1. Do the promises hold when shards, routers and generators have kernels and clocks of their own, through a power loss? 8 shards on 10 machines are the smallest such cluster.
 2. Do they hold with 64 shards, 2,000 hosts and 12M sessions, through the loss of a failure domain, and does a packet cost as much CPU as with 8 shards?
+3. Does `peak.toml` give three valid runs in a row on an idle 32-core machine? The development machine is never idle, so this takes one borrowed machine.
+
+## The rig
+
+A part used to be a second kind of deployment, with static routes and sockets. It is now a share of the local cluster, so faults, capture, injection and BGP are the same code.
+
+| Decision | Alternative, and why not |
+|---|---|
+| The switch sends other parts' frames to a trunk, whose XDP program queues them. One thread packs them for each peer | A packet socket on each port builds a socket buffer for each frame. A tunnel device sends a datagram for each, and these networks carry about 25,000 a second |
+| One border router, and the overlay delivers servers' packets itself | A border router in each part multiplies the BFD sessions. One that forwards would carry all traffic |
+| Each part checks its own flows, with sums and exchanges between the parts. Bindings go to the part of their endpoint, and capped tenants' flows to one part each | A streaming merge still moves every record to one machine. Every checker test also runs in three parts and must give the same metrics |
+| The parts measure their clocks' offsets before and after the run | A start time on the command line wasted machine time and assumed synchronized clocks. The measured error was 7 to 14 ms |
+
+A power loss is injected: the switch isolates the node, and its process and XDP program end. No borrowed machine lost power, because its part would lose its record. `rolling_restart` still needs one machine.
+
+## Runs
+
+All ran `peak-quarter-rate.toml` at the strict tier with default settings. A control omits the events and measures for 40 s. `docs/capacity.md` has the table. 8 shards had 2 routers, 250 hosts and two shards on a machine.
+
+| Run | Result | What followed |
+|---|---|---|
+| 8 shards, control, 4 vCPUs for two shards | No violation. Up to 4.8 vCPUs of steal time on a generator. 1,850 inbound packets were lost with no drop counter | Probes acknowledged segments beyond a hole, so hosts probably withheld the late ones as duplicates. After that fix the next control lost none |
+| The same with faults | Collapse after the first crash: the overlay lost 100,000 datagrams, and 9M packets were duplicated | The overlay's threads had the priority of an ordinary process. They now preempt the nodes, and have shorter queues |
+| Timer test on those machines | Steal time was 0.05 to 1.7 vCPUs when idle, and mostly a fifth of that or less beside idle-priority spinners | It is the wakeup of a halted vCPU. Later runs held `/dev/cpu_dma_latency` at 0 |
+| 8 shards with faults, 6 vCPUs | No flow broke and no mapping was lost. Stalls were 35 ms at the crash, 34 at the pause and 70 at the loss of two shards. Two bounds failed: 0.11% of steady first packets were lost, and 869 packets were stranded | One machine's network stopped for about 100 ms several times, and each stop caused takeovers and refusals |
+| Its control | No loss of a live flow's packet, and a longest stall of 64 ms, but 41 takeovers. 0.02% of first packets were lost | So the faults' stalls are within this network's noise |
+| 64 shards, first attempt | The cluster was never healthy at one instant, so the load did not start. 7 of 49 machines kept stalling for over 60 ms | Parts start once every slice is protected |
+| Second attempt, six machines replaced | Stopped before the load: each router answered 765,000 probes a second | A fault of the product: see [limits of scale](limits-of-scale.md) |
+| Third attempt, the best 66 of 76 machines, 16 routers | Ran to its end with 12.09M sessions, 2,000 hosts and the loss of 8 shards of one failure domain. See below | `reset_flow_count` |
+| 8 shards, control, the same build | No violation; 32 takeovers | The baseline for CPU |
+
+### 64 shards
+
+The checker found no double binding, early reuse, misdelivery, corruption, isolated admission or leftover session, and no slice was reset. But 54,142 flows broke and 6,947 counted as lost mappings, so **this run does not show that the promises hold**.
+
+- One generator's machine was saturated: its threads were up to 11.5 s late, and its overlay lost 226,000 datagrams. I had given the generators the worst machines, thinking that they could only make a run invalid.
+- One shard machine lost its links 15,000 times. When its buddy crashed, shard-56 took shard-57 on the same machine as the buddy of a slice, and kept it for 129 s. My guess is that each lost link aborts a learner's snapshot.
+- The examples in the report are timeouts, but it keeps only eight, and did not yet count resets apart.
+
+A packet cost 38% more CPU on shards than with 8, 67% more on routers and 60% more in all, against a goal of 25%. That window of 15 s already had slices displaced by false takeovers.
+A router sends twice the probes for the same packets, and at a quarter of the rate such fixed costs weigh four times as much. No control with 64 shards has run.
+
+For the next attempt: screen all machines under load, give generators 8 vCPUs, and keep spares. An attempt takes about 60 core-hours, a third of it before the first packet.
+
+### Stalled machines
+
+`scripts/load-rehearsal workloads/stalled-machines.toml DIRECTORY --shards-per-part 1` stalls every node for 20 ms in each 100 ms, frames included. One run duplicated 0.48% of 198,000 packets, lost none and moved no slice.
+
+### `peak.toml` on one borrowed machine
+
+Unanswered, because neither borrowed machine was idle: their hypervisors withheld many of the 32 vCPUs.
+
+| Generators | Steal, vCPUs | Latest probes of the first generators | Lost packets |
+|---|---|---|---|
+| Sleep between packets | 10.9 | 79 to 97 ms | 4 |
+| Poll continuously on their own CPUs | 7.3 | 21 to 62 ms | 4 |
+| The same on a second machine, beside a simulator process | 6.5 | 25 to 47 ms | 7 |
+
+All were invalid, and failed bounds of the target tier. They stranded 398, 413 and 415 packets, against a bound of 400 that was set without a measurement.
