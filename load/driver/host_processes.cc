@@ -17,6 +17,8 @@ constexpr Duration kExitTimeout = 2min;
 // Host N listens on port kFirstHostPort + N, below the ephemeral ports.
 constexpr uint32_t kFirstHostPort = 10'000;
 constexpr uint32_t kMaxProcessCount = 32'768 - kFirstHostPort;
+constexpr int64_t kTotalFlowCapacity = 1 << 22;
+constexpr int64_t kMinFlowCapacity = 1 << 16;
 
 HostId GetHostId(uint32_t host) { return HostId{kFirstSimulatedId + host}; }
 
@@ -35,7 +37,6 @@ absl::StatusOr<nlohmann::json> ReadReport(const std::filesystem::path& admin_soc
 
 HostProcesses::~HostProcesses() {
   for (const auto& [host, process] : processes_) {
-    // The process group includes the child that would keep the agent's tables for a minute.
     if (os::IsAlive(process)) killpg(process.pid, SIGKILL);
   }
   for (const auto& [host, process] : processes_) os::WaitForExit(process, kExitTimeout);
@@ -119,7 +120,11 @@ std::string HostProcesses::CreateConfig(uint32_t host, const VmNetwork& network)
       {"key_file", GetPath(host, "key").filename().native()},
       {"admin", toml::table{{"socket", GetPath(host, "sock").filename().native()}}},
       {"placement", toml::table{{"map_delay", FormatDuration(config_.map_delay)}}},
-      {"underlay", toml::table{{"mtu", static_cast<int64_t>(link.underlay_mtu)}}},
+      // All hosts share one interface and this machine's memory, and none restarts.
+      {"underlay", toml::table{{"mtu", static_cast<int64_t>(link.underlay_mtu)}, {"xdp", false}}},
+      {"bpf_directory", "."},
+      {"flow_capacity", std::max<int64_t>(kTotalFlowCapacity / std::ssize(config_.population.hosts),
+                                          kMinFlowCapacity)},
       {"failover", toml::table{{"max_packet_age", FormatDuration(link.max_packet_age)},
                                {"link_health_period", FormatDuration(link.health_period)}}},
       {"routers", std::move(routers)},

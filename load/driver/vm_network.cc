@@ -17,7 +17,6 @@
 namespace shardnat::load {
 namespace {
 
-constexpr int kQueuePacketCount = 4096;
 // Holds the replay of a whole shard's traffic after a failover.
 constexpr int kReceiveBufferBytes = 32 << 20;
 constexpr int kMaxReadCount = 256;
@@ -77,13 +76,9 @@ absl::Status VmNetwork::OpenSocket() {
   socket_ = os::FileDescriptor(
       socket(AF_PACKET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, htons(ETH_P_IP)));
   RETURN_IF_ERROR(os::CheckSystemCall(socket_.Get(), "cannot open a packet socket"));
-  const auto set_option = [this](int level, int name, int value) {
-    return os::CheckSystemCall(setsockopt(socket_.Get(), level, name, &value, sizeof(value)),
-                               "cannot set option {} of a packet socket to {}", name, value);
-  };
-  RETURN_IF_ERROR(set_option(SOL_SOCKET, SO_RCVBUFFORCE, kReceiveBufferBytes));
-  // The kernel activates a device's queueing discipline only some time after an agent opens it.
-  return set_option(SOL_PACKET, PACKET_QDISC_BYPASS, 1);
+  return os::CheckSystemCall(setsockopt(socket_.Get(), SOL_SOCKET, SO_RCVBUFFORCE,
+                                        &kReceiveBufferBytes, sizeof(kReceiveBufferBytes)),
+                             "cannot set the receive buffer of a packet socket");
 }
 
 // An agent would give a device that it creates an address, and the kernel would then answer.
@@ -91,7 +86,6 @@ absl::Status VmNetwork::AddDevice(uint32_t vm) {
   const std::string name = GetDeviceName(vm);
   ASSIGN_OR_RETURN(const auto device, io::TunDevice::Open(name, io::TunDevice::QueueMode::kSingle));
   ASSIGN_OR_RETURN(io::NetworkInterface interface, io::NetworkInterface::Open(name));
-  RETURN_IF_ERROR(interface.SetTransmitQueueLength(kQueuePacketCount));
   RETURN_IF_ERROR(interface.SetLinkUp());
   const auto index = static_cast<int>(if_nametoindex(name.c_str()));
   interface_indexes_by_vm_[vm] = index;

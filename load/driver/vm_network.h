@@ -28,7 +28,7 @@ class VmNetwork {
   std::filesystem::path GetNamespacePath() const;
   int GetDescriptor() const { return socket_.Get(); }
 
-  // As for a real VM, the packet is lost if no agent reads the device or its queue is full.
+  // As for a real VM, the packet is lost until an agent has attached its programs.
   void SendPacket(uint32_t vm, Bytes packet) const;
   // Passes a bounded number of the packets that the agents have written to `receive`.
   InputState ReadPackets(absl::FunctionRef<void(uint32_t vm, Bytes packet)> receive) const;
