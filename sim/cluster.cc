@@ -122,20 +122,7 @@ void Cluster::StartShard(Node node, Machine& machine) {
       .failure_domain = std::to_string(node.index / options_.shards_per_failure_domain)};
   store_.ExecuteTransaction(store::PlanRegistration(*store_.state(), registration).value());
 
-  const auto observe_refusal = [this, node](const packet::FlowKey& flow) {
-    refused_flows_.push_back(flow);
-    if (!world_.IsTracing(TraceLevel::kPackets)) return;
-    world_.WriteTrace(TraceLevel::kPackets, "{} counts a refusal of {} > {}", ToString(node),
-                      ToString(flow.inside), ToString(flow.remote));
-  };
-  const shard::DataPathServices data_path = StartShardKernel(machine, registration.incarnation);
-  for (int index = 0; index < config.worker_count; ++index) {
-    Worker& worker = *machine.workers[index];
-    worker.Start(std::make_unique<shard::ShardWorker>(
-        config, registration.incarnation, index, world_.random().Fork(),
-        shard::WorkerServices{worker, *machine.store_clients[index], worker, data_path,
-                              /*flow_events=*/nullptr, observe_refusal}));
-  }
+  StartShardWorkers(node, machine, /*saved=*/nullptr);
   const auto distribute_state = [this, node](const store::ClusterStatePointer& state) {
     for (int index = 0; index < options_.shard_worker_count; ++index) {
       GetWorker(node, index).QueueInput([this, node, index, state](Time now) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "host/host_agent.h"
+#include "shard/saved_shard.h"
 #include "shard/shard_worker.h"
 #include "sim/border_router.h"
 #include "sim/host_kernel.h"
@@ -44,6 +45,9 @@ class Cluster final : public Gateway, private host::VmPacketSink, private Packet
   // Unlike CrashNode(), leaves the node's programs running until the next start. A host's go on
   // after that.
   void KillProcess(Node node);
+  // Ends the process of a running or paused shard, without the output that it has not sent, and
+  // starts one that continues from its tables. It needs no store.
+  void RestartProcess(Node shard);
   void PauseNode(Node node, PausePoint point = PausePoint::kBetweenIterations,
                  std::optional<int> worker_index = std::nullopt);
   void ResumeNode(Node node);
@@ -108,12 +112,15 @@ class Cluster final : public Gateway, private host::VmPacketSink, private Packet
     // A killed process runs no destructor, so its tables stay as they are.
     std::vector<std::unique_ptr<NodeCore>> killed_cores;
     CounterMap counters_before_crashes;
+    shard::TableIdentity identity;    // Of a shard.
     placement::MapPointer saved_map;  // Of a host agent.
   };
 
   Machine& GetOrCreateMachine(Node node);
   shard::ShardConfig MakeShardConfig(Node node) const;
   void StartShard(Node node, Machine& machine);
+  // `saved` may be null.
+  void StartShardWorkers(Node node, Machine& machine, const shard::SavedShard* saved);
   void StartHost(Node node, Machine& machine);
   // Returns null if the machine is down.
   HostKernel* FindHostKernel(Node host) const {

@@ -86,7 +86,14 @@ void StoreService::SubmitTransaction(Node client, store::Transaction transaction
 store::ClusterStatePointer StoreService::StartWatch(Node client, StateHandler handler) {
   const auto watch = std::make_shared<Watch>(Watch{client, std::move(handler), GetVersion()});
   watches_[client] = watch;
-  return watch->builder.ApplyListing(store_.revision(), store_.ListChanges());
+  watch->state = watch->builder.ApplyListing(store_.revision(), store_.ListChanges());
+  return watch->state;
+}
+
+void StoreService::RepeatWatchedState(Node client) {
+  Version& version = watches_.at(client)->delivered_version;
+  version.revision = std::max<store::Revision>(version.revision - 1, 0);
+  ScheduleWatchEvents(kNotificationDelay, is_notification_scheduled_);
 }
 
 bool StoreService::IsInSync(Node client) const {
@@ -146,6 +153,7 @@ void StoreService::DeliverWatchEvent(Watch& watch, Version version,
     state = watch.builder.ApplyChanges(version.revision, entries);
   }
   watch.has_repairs = !state->repairs.empty();
+  watch.state = state;
   watch.handler(state);
 }
 

@@ -38,6 +38,12 @@ class StoreService {
   store::ClusterStatePointer StartWatch(Node client, StateHandler handler);
   void StopWatch(Node client) { watches_.erase(client); }
   // Whether `client` has seen the current contents, and knows no record that they lack.
+  // The last state that the watch of `client` has delivered.
+  store::ClusterStatePointer GetWatchedState(Node client) const {
+    return watches_.at(client)->state;
+  }
+  // The watch of `client` delivers the current state again, once the store can reach it.
+  void RepeatWatchedState(Node client);
   bool IsInSync(Node client) const;
 
   store::MemoryStore TakeBackup() const { return store_; }
@@ -58,6 +64,7 @@ class StoreService {
     Version delivered_version;
     store::ClusterStateBuilder builder;
     bool has_repairs = false;
+    store::ClusterStatePointer state;
   };
 
   Version GetVersion() const { return {restore_count_, store_.revision()}; }

@@ -227,7 +227,7 @@ TEST(FailoverTest, RouterPrefersADetourToABuddyWithoutALease) {
 
 TEST(FailoverTest, UnusableBuddyRefusesNewFlowsAndShowsTheCause) {
   const auto change_version = [](const Message& message) {
-    message.datagram[0] = wire::kProtocolVersion + 1;
+    message.datagram[0] = wire::GetProtocolVersion() + 1;
     return false;
   };
   const std::pair<Selector, Protection> cases[] = {

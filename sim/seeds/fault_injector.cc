@@ -40,6 +40,7 @@ FaultInjector::FaultInjector(Simulation& simulation, const SeedPlan& plan)
   for (int count = DrawInteger(random_, 2, kMaxKindCount); count > 0; --count) {
     injections_.push_back(DrawElement(random_, candidates));
   }
+  if (plan.has_restarts) injections_.insert(injections_.end(), 2, &FaultInjector::RestartProcesses);
   if (plan.allows_double_loss) injections_.push_back(&FaultInjector::CrashBothReplicas);
 }
 
@@ -75,6 +76,33 @@ std::optional<Fault> FaultInjector::CrashBothReplicas() {
   return Fault{[this, replicas] {
     for (const Node replica : replicas) cluster_.StartNode(replica);
   }};
+}
+
+// A process that has ended looks like a paused one until the next starts.
+std::optional<Fault> FaultInjector::RestartProcesses() {
+  std::vector<Node> shards = {DrawShard()};
+  if (!plan_.has_single_faults && DrawBool(random_, 0.5)) {
+    const double probability = DrawElement(random_, {0.5, 1.0});
+    shards.clear();
+    for (int index = 0; index < cluster_.GetShardCount(); ++index) {
+      if (DrawBool(random_, probability)) shards.push_back(Node::Shard(index));
+    }
+  }
+  for (const Node shard : shards) {
+    cluster_.PauseNode(
+        shard, DrawElement(random_, {PausePoint::kBetweenIterations, PausePoint::kAfterClockRead,
+                                     PausePoint::kBeforeSend}));
+  }
+  // No process starts faster. Routers replay nothing after a stop that they have not detected.
+  if (plan_.has_single_faults) simulation_.RunFor(100ms);
+  const auto restart = [this, shards] {
+    for (const Node shard : shards) cluster_.RestartProcess(shard);
+  };
+  if (plan_.has_single_faults || DrawBool(random_, 0.5))
+    return Fault{restart, Outage::kNone, Outage::kBrief};
+  simulation_.RunFor(DrawDuration(random_, 0ms, 20ms));  // Before a takeover.
+  restart();
+  return Fault{[] {}};
 }
 
 std::optional<Fault> FaultInjector::PauseNode() {

@@ -38,6 +38,7 @@ class FaultInjector {
 
   std::optional<Fault> CrashNode();
   std::optional<Fault> CrashBothReplicas();
+  std::optional<Fault> RestartProcesses();
   std::optional<Fault> PauseNode();
   std::optional<Fault> PauseShardsRepeatedly();
   std::optional<Fault> IsolateShard();

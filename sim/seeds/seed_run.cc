@@ -369,6 +369,9 @@ CounterMap SelectRarePaths(const CounterMap& counters, uint64_t first_seed) {
              "sim.dedicated_flows",     "sim.emptied_addresses",
              "sim.address_reuses",      "sim.store_replacements"};
   }
+  if (first_seed >= 2 * kFirstAddressSeed) {
+    names = {"shard.takeover", "shard.resumption", "sim.restarted_processes", "sim.port_reuses"};
+  }
   CounterMap rare_paths;
   for (const std::string& name : names) {
     rare_paths[name] = counters.contains(name) ? counters.at(name) : 0;

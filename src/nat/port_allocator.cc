@@ -4,6 +4,8 @@
 #include <bit>
 #include <numeric>
 
+#include "base/check.h"
+
 namespace shardnat::nat {
 namespace {
 

@@ -17,7 +17,7 @@ constexpr Tick kLastTick = kNeverTick - 1;
 }  // namespace
 
 void SessionTimers::SetTimer(Session& session, Tick deadline) {
-  session.timer_tick = deadline;
+  session.timer_tick = deadline = std::max<Tick>(deadline, 1);  // 0 would mean no timer.
   const uint32_t page_index = store_.GetId(session) / kSessionsPerPage;
   if (page_index >= page_deadlines_.size()) page_deadlines_.resize(page_index + 1, kNeverTick);
   page_deadlines_[page_index] = std::min(page_deadlines_[page_index], deadline);

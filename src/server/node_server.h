@@ -5,6 +5,7 @@
 #include <mutex>
 #include <vector>
 
+#include "absl/debugging/leak_check.h"
 #include "config/node_config.h"
 #include "server/event_log.h"
 #include "server/worker.h"
@@ -97,6 +98,10 @@ class CoreServer : public NodeServer {
 
   // After StopWorkers().
   void DestroyCores() { cores_.clear(); }
+  // Likewise, but no destructor runs, so the cores' shared memory stays as after a SIGKILL.
+  void AbandonCores() {
+    for (std::unique_ptr<Core>& core : cores_) absl::IgnoreLeak(core.release());
+  }
 
   // Only for the thread of worker `index`.
   Core& GetCore(int index) { return *cores_[index]; }

@@ -25,9 +25,9 @@ Time GetArrivalTime(const bpf::RecordHeader& header, Time& now) {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<ShardFastPath>> ShardFastPath::Load(
-    const config::ShardConfig& config) {
+    const config::ShardConfig& config, const std::filesystem::path& pin_directory) {
   std::unique_ptr<ShardFastPath> path(new ShardFastPath(config));
-  RETURN_IF_ERROR(path->LoadProgram(config));
+  RETURN_IF_ERROR(path->LoadProgram(config, pin_directory));
   for (int index = 0; index < config.core.worker_count; ++index) {
     const Endpoint source = GetWorkerEndpoint(config.node.listen, index, SocketIndex::kPrimary);
     ASSIGN_OR_RETURN(DirectOutput uplink,
@@ -38,7 +38,8 @@ absl::StatusOr<std::unique_ptr<ShardFastPath>> ShardFastPath::Load(
   return path;
 }
 
-absl::Status ShardFastPath::LoadProgram(const config::ShardConfig& config) {
+absl::Status ShardFastPath::LoadProgram(const config::ShardConfig& config,
+                                        const std::filesystem::path& pin_directory) {
   const Endpoint listen = config.node.listen;
   address_ = listen.address;
   ASSIGN_OR_RETURN(const std::string underlay_name, io::FindInterfaceOfAddress(listen.address));
@@ -50,8 +51,9 @@ absl::Status ShardFastPath::LoadProgram(const config::ShardConfig& config) {
     listener.first_slice_address = addresses->prefix.base;
     listener.slice_address_count = addresses->prefix.GetAddressCount();
   }
-  ASSIGN_OR_RETURN(kernel_, fastpath::KernelFastPath::Load(config.fast_path, listener,
-                                                           kQueueByteCount, random_));
+  ASSIGN_OR_RETURN(
+      kernel_, fastpath::KernelFastPath::Load(config.fast_path, listener, kQueueByteCount, random_,
+                                              pin_directory));
   tables_ = kernel_->tables();
   // Many drivers send redirected frames only while they have a program.
   ASSIGN_OR_RETURN(attachment_, bpf::Attachment::Create(kernel_->object(), underlay_name,

@@ -20,10 +20,12 @@ namespace shardnat::server {
 class ShardFastPath {
  public:
   // Leaves the interface alone, so that a previous process's program keeps translating.
-  static absl::StatusOr<std::unique_ptr<ShardFastPath>> Load(const config::ShardConfig& config);
+  static absl::StatusOr<std::unique_ptr<ShardFastPath>> Load(
+      const config::ShardConfig& config, const std::filesystem::path& pin_directory);
 
   // Replaces the interfaces' program. Call it on the thread that will destroy the object.
   absl::Status Start(Incarnation incarnation);
+  const fastpath::TableSet& tables() const { return tables_; }
   shard::DataPathServices GetServices(int worker_index) {
     // Until a host has a next hop, all its deliveries need room in the worker's queue.
     const auto add_host = [this](Ipv4Address address) { next_hops_->AddDestination(address); };
@@ -45,7 +47,8 @@ class ShardFastPath {
   explicit ShardFastPath(const config::ShardConfig& config)
       : uplink_filter_(config.uplink, config.node.listen.address) {}
 
-  absl::Status LoadProgram(const config::ShardConfig& config);
+  absl::Status LoadProgram(const config::ShardConfig& config,
+                           const std::filesystem::path& pin_directory);
   InputState ReadQueue(Time& now, Worker& worker, shard::ShardWorker& core);
   bool ReadFirstPackets(Time& now, InputState input_state, int worker_index,
                         shard::ShardWorker& core);

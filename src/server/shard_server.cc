@@ -1,6 +1,7 @@
 #include "server/shard_server.h"
 
 #include <csignal>
+#include <future>
 
 #include "config/timing_rules.h"
 #include "io/network_interface.h"
@@ -18,6 +19,26 @@ namespace {
 
 constexpr Duration kStoreTimeout = 3s;
 constexpr Duration kRegistrationRetryDelay = 200ms;
+// A process that has tables waits only this long for etcd.
+constexpr Duration kResumptionStoreTimeout = 400ms;
+// A crash within this time after the start may be caused by the previous process's tables.
+constexpr Duration kCrashAttributionPeriod = 60s;
+
+std::unique_ptr<TableDirectory> OpenTableDirectory(const config::NodeSettings& node,
+                                                   EventSink& events) {
+  auto directory = TableDirectory::Open(node.bpf_directory / node.name);
+  if (directory.ok()) return *std::move(directory);
+  events.ReportEvent({Event::Severity::kWarning, "tables_not_stored",
+                      fmt::format("the next process will start empty: {}",
+                                  std::string(directory.status().message()))});
+  return std::make_unique<TableDirectory>();
+}
+shard::TableIdentity::Settings GetTableSettings(const config::ShardConfig& config) {
+  const nat::Settings& nat = config.core.slice.nat;
+  return {config.core.id,     static_cast<uint16_t>(config.node.worker_count),
+          config.node.listen, config.prefix,
+          nat.first_port,     nat.last_port};
+}
 
 store::ShardRegistration MakeRegistration(const config::ShardConfig& config) {
   store::ShardRegistration registration = {
@@ -79,22 +100,27 @@ absl::Status ShardServer::StartWorkers() {
   ASSIGN_OR_RETURN(prefix_history_, PrefixHistory::Load(config.flow_log.directory));
   core_config_ = config.core;
   ASSIGN_OR_RETURN(local_addresses_, io::ListLocalAddresses());
-  ASSIGN_OR_RETURN(fast_path_, ShardFastPath::Load(config));
+  table_directory_ = OpenTableDirectory(config.node, GetEventSink());
   ASSIGN_OR_RETURN(etcd_, etcd::Client::Create(config.etcd, &GetEventSink()));
   etcd_->StartWatch([](const store::ClusterStatePointer&) {});
-  ASSIGN_OR_RETURN(const store::ClusterStatePointer state, RegisterIncarnation());
+  ASSIGN_OR_RETURN(fast_path_, ShardFastPath::Load(config, table_directory_->GetNewPath()));
+  identity_.settings = GetTableSettings(config);
+  ASSIGN_OR_RETURN(const std::optional<shard::SavedShard> saved, FindNeededTables());
+  ASSIGN_OR_RETURN(const store::ClusterStatePointer state,
+                   saved ? ResumeIncarnation(*saved) : RegisterIncarnation());
   RecordPrefixUse(state);
   ASSIGN_OR_RETURN(adapted_timing_, config::AdaptTimingToPeers(*state, core_config_));
   if (!adapted_timing_.empty()) {
     GetEventSink().ReportEvent(
         {Event::Severity::kWarning, "timing_adapted", "running with " + adapted_timing_});
   }
-  RETURN_IF_ERROR(fast_path_->Start(incarnation_));
+
   if (config.core.slice_addresses) {
-    ASSIGN_OR_RETURN(slice_exporter_, SliceExporter::Start(config, GetEventSink()));
+    ASSIGN_OR_RETURN(
+        slice_exporter_,
+        SliceExporter::Start(config, /*keeps_routes=*/saved.has_value(), GetEventSink()));
   }
-  for (int index = 0; index < GetWorkerCount(); ++index)
-    RETURN_IF_ERROR(StartShardWorker(index, state));
+  RETURN_IF_ERROR(StartCores(state, saved ? &*saved : nullptr));
   watched_state_ = state;
   etcd_->StartWatch([this](const store::ClusterStatePointer& new_state) {
     watched_state_ = new_state;
@@ -137,13 +163,15 @@ absl::Status ShardServer::StartWorkers() {
 
 absl::Status ShardServer::StartUsageService() {
   const config::ShardConfig& config = GetConfig();
+  // Two processes of one incarnation must not write files of the same name.
+  const uint64_t process_id = identity_.incarnation + (uint64_t{identity_.restart_count} << 48);
   usage_collector_.emplace(GetWorkerCount(), [this](int index, const auto& function) {
     return RunOnWorker(index,
                        [&](shard::ShardWorker& core, Time) { function(core.GetVmWriter()); });
   });
   ASSIGN_OR_RETURN(usage_, usage::UsageService::Start(
-                               {config.usage, config.core.id, incarnation_,
-                                config.core.cluster_keys, [this] { return watched_state_.load(); },
+                               {config.usage, config.core.id, process_id, config.core.cluster_keys,
+                                [this] { return watched_state_.load(); },
                                 [this] { return usage_collector_->CollectCounts(); }},
                                config.node.listen, GetEventSink()));
   return absl::OkStatus();
@@ -190,7 +218,118 @@ void ShardServer::HandleUplinkChange(const shard::UplinkMonitor& monitor,
   }
 }
 
+absl::StatusOr<std::optional<shard::SavedShard>> ShardServer::FindNeededTables() {
+  const bool has_crashed_twice = table_directory_->TakeRepeatedCrash();
+  absl::StatusOr<std::optional<shard::SavedShard>> saved = table_directory_->ReadPreviousTables();
+  if (saved.ok() && !*saved) return std::nullopt;
+  if (saved.ok() && (*saved)->identity.settings != identity_.settings) {
+    saved = MakeFailedPrecondition("listen, workers, prefix or ports has changed");
+  }
+  if (!saved.ok()) {
+    GetEventSink().ReportEvent({Event::Severity::kWarning, "tables_discarded",
+                                fmt::format("starting without the previous process's tables: {}",
+                                            std::string(saved.status().message()))});
+    return std::nullopt;
+  }
+  if (has_crashed_twice) {
+    RETURN_IF_ERROR(WaitUntilUnneeded(**saved));
+    return std::nullopt;
+  }
+  const auto state = etcd_->WaitForWatch(/*revision=*/0, kResumptionStoreTimeout);
+  return (*saved)->IsNeeded(*state.value_or((*saved)->cluster_state)) ? saved : std::nullopt;
+}
+
+// Meanwhile the other shards see a paused one, so none concludes that both replicas are lost.
+absl::Status ShardServer::WaitUntilUnneeded(const shard::SavedShard& saved) {
+  while (true) {
+    const auto state = etcd_->WaitForWatch(/*revision=*/0, kResumptionStoreTimeout);
+    if (!saved.IsNeeded(*state.value_or(saved.cluster_state))) return absl::OkStatus();
+    const std::string message = fmt::format(
+        "two processes have crashed with the saved tables, and a slice still needs them. Waiting "
+        "until other shards have replaced this one. Restart it to try again, or delete {} and "
+        "restart it to discard them",
+        table_directory_->GetPath().native());
+    GetEventSink().ReportEvent({Event::Severity::kError, "tables_set_aside", message});
+    if (WaitForSignal(kRegistrationRetryDelay) == Signal::kTerminate)
+      return absl::CancelledError(message);
+  }
+}
+
+store::ClusterStatePointer ShardServer::ResumeIncarnation(const shard::SavedShard& saved) {
+  table_directory_->WatchForCrash();
+  resumption_time_ = os::ReadClock();
+  identity_.incarnation = saved.identity.incarnation;
+  identity_.restart_count = saved.identity.restart_count + 1;
+  return RegisterResumption(kResumptionStoreTimeout)
+      .value_or(etcd_->WaitForWatch(/*revision=*/0, 0s).value_or(saved.cluster_state));
+}
+
+absl::StatusOr<store::ClusterStatePointer> ShardServer::RegisterResumption(Duration timeout) {
+  RETURN_IF_ERROR(etcd_->WaitForWatch(/*revision=*/0, 0s).status());
+  store::ShardRegistration registration = MakeRegistration(GetConfig());
+  registration.incarnation = identity_.incarnation;
+  const auto plan_resumption = [&](const store::ClusterState& state) {
+    prefix_history_->CompleteRegistration(state, registration);
+    return store::PlanResumption(state, registration);
+  };
+  ASSIGN_OR_RETURN(const auto registered, etcd_->ApplyChange(plan_resumption, timeout));
+  is_registered_ = true;
+  return etcd_->WaitForWatch(registered->revision, timeout);
+}
+
+absl::Status ShardServer::StartCores(const store::ClusterStatePointer& state,
+                                     const shard::SavedShard* saved) {
+  std::vector<std::unique_ptr<shard::ShardWorker>> cores;
+  for (int index = 0; index < GetWorkerCount(); ++index) {
+    ASSIGN_OR_RETURN(cores.emplace_back(), CreateCore(index));
+  }
+  std::vector<std::future<absl::Status>> results;
+  for (int index = 0; saved != nullptr && index < GetWorkerCount(); ++index) {
+    results.push_back(std::async(std::launch::async, [&, index] {
+      return cores[index]->Resume(os::ReadClock(), saved->slices[index]);
+    }));
+  }
+  absl::Status status;
+  for (std::future<absl::Status>& result : results) status.Update(result.get());
+  if (!status.ok()) {
+    TableDirectory::RecordCrash();
+    return MakeError(status.code(), "cannot restore the tables in {}: {}",
+                     table_directory_->GetPath().native(), std::string(status.message()));
+  }
+  saver_.emplace(fast_path_->tables(), identity_);
+  saver_->SaveClusterState(*(saved_state_ = state));
+  RETURN_IF_ERROR(table_directory_->ReplacePreviousTables());
+  for (const auto& core : cores) core->HandleClusterState(os::ReadClock(), state);
+  fast_path_->RefreshNextHops().IgnoreError();  // RunMaintenance() reports it.
+  status = fast_path_->Start(identity_.incarnation);
+  for (int index = 0; index < GetWorkerCount(); ++index) {
+    if (status.ok()) status = StartWorker(index, std::move(cores[index]));
+    absl::IgnoreLeak(cores[index].release());  // Its destructor would empty the only tables.
+  }
+  if (status.ok() && saved != nullptr) {
+    GetEventSink().ReportEvent(
+        {Event::Severity::kInfo, "tables_restored",
+         fmt::format("continuing from the previous process's tables, after {:.0f} ms",
+                     ToMilliseconds(os::ReadClock() - resumption_time_))});
+  }
+  return status;
+}
+
+void ShardServer::MaintainSavedTables() {
+  if (const store::ClusterStatePointer state = watched_state_;
+      std::exchange(saved_state_, state) != state)
+    saver_->SaveClusterState(*state);
+  // Without it, only the process id and an evacuation are out of date in etcd.
+  if (!is_registered_) RegisterResumption(kResumptionStoreTimeout).IgnoreError();
+  if (resumption_time_ <= os::ReadClock() - kCrashAttributionPeriod) {
+    resumption_time_ = kNever;
+    table_directory_->ForgetCrashes();
+  }
+}
+
 absl::StatusOr<store::ClusterStatePointer> ShardServer::RegisterIncarnation() {
+  table_directory_->ForgetCrashes();
+  is_registered_ = true;
   store::ShardRegistration registration = MakeRegistration(GetConfig());
   const auto plan_registration = [&](const store::ClusterState& state) {
     prefix_history_->CompleteRegistration(state, registration);
@@ -204,7 +343,7 @@ absl::StatusOr<store::ClusterStatePointer> ShardServer::RegisterIncarnation() {
   };
   while (true) {
     absl::StatusOr<store::ClusterStatePointer> state = attempt_registration();
-    incarnation_ = registration.incarnation;
+    identity_.incarnation = registration.incarnation;
     if (state.ok() || IsPermanent(state.status())) return state;
     GetEventSink().ReportEvent(
         {Event::Severity::kWarning, "waiting_for_etcd", std::string(state.status().message())});
@@ -221,7 +360,7 @@ void ShardServer::RecordPrefixUse(const store::ClusterStatePointer& state) {
   }
 }
 
-absl::Status ShardServer::StartShardWorker(int index, const store::ClusterStatePointer& state) {
+absl::StatusOr<std::unique_ptr<shard::ShardWorker>> ShardServer::CreateCore(int index) {
   const StoreBridge::Handler handler = {
       [this, index](Time now, store::ClusterStatePointer new_state) {
         GetCore(index).HandleClusterState(now, std::move(new_state));
@@ -237,12 +376,12 @@ absl::Status ShardServer::StartShardWorker(int index, const store::ClusterStateP
     services.export_routes =
         std::bind_front(&SliceExporter::SetAnnouncements, slice_exporter_.get(), index);
   }
+  services.restart_count = identity_.restart_count;
   auto core = std::make_unique<shard::ShardWorker>(BlockAddresses(core_config_, local_addresses_),
-                                                   incarnation_, index, Random::CreateFromEntropy(),
-                                                   services);
+                                                   identity_.incarnation, index,
+                                                   Random::CreateFromEntropy(), services);
   RETURN_IF_ERROR(fast_path_->ConnectWorker(worker, *core));
-  core->HandleClusterState(os::ReadClock(), state);
-  return StartWorker(index, std::move(core));
+  return core;
 }
 
 absl::StatusOr<config::NodeSettings> ShardServer::ApplyConfig(const config::Source& source) {
@@ -266,7 +405,7 @@ absl::Status ShardServer::ReloadWorkers(const shard::ShardConfig* new_config) {
 
 bool ShardServer::IsReplaced(const store::ClusterState& state) const {
   const store::ShardRegistration* registration = state.registrations.Find(GetConfig().core.id);
-  return registration != nullptr && registration->incarnation > incarnation_;
+  return registration != nullptr && registration->incarnation > identity_.incarnation;
 }
 
 void ShardServer::RunMaintenance() {
@@ -279,6 +418,7 @@ void ShardServer::RunMaintenance() {
     kill(getpid(), SIGTERM);
   }
   RecordPrefixUse(watched_state_);
+  MaintainSavedTables();
   fast_path_->RestoreProgram();
   if (const absl::Status status = ReloadWorkers(/*new_config=*/nullptr); !status.ok()) {
     GetEventSink().ReportEvent(

@@ -15,6 +15,7 @@
 #include "server/shard_fast_path.h"
 #include "server/slice_exporter.h"
 #include "server/store_bridge.h"
+#include "server/table_directory.h"
 #include "server/usage_collector.h"
 #include "shard/shard_worker.h"
 #include "usage/usage_service.h"
@@ -25,16 +26,17 @@ namespace shardnat::server {
 // that, it waits until a shard that keeps running owns every session.
 class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardConfig> {
  public:
-  // Blocks until etcd has registered the new incarnation, or until SIGTERM.
+  // Continues from the previous process's tables if a slice needs them, with or without etcd.
+  // Otherwise blocks until etcd has registered a new incarnation, or until SIGTERM.
   static absl::StatusOr<std::unique_ptr<ShardServer>> Start(const config::Source& source);
   ~ShardServer() override {
     uplink_prober_ = {};
     usage_.reset();  // It takes the workers' last counts.
     StopWorkers();
-    DestroyCores();  // They write to the fast path's tables.
+    AbandonCores();  // The next process continues from their tables.
   }
 
-  Incarnation GetIncarnation() const { return incarnation_; }
+  Incarnation GetIncarnation() const { return identity_.incarnation; }
   // See config::AdaptTimingToPeers().
   const std::string& GetAdaptedTiming() const { return adapted_timing_; }
   // Why workers must forward packets that XDP should, or OK.
@@ -55,7 +57,17 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   absl::Status StartUsageService();
   absl::StatusOr<store::ClusterStatePointer> RegisterIncarnation();
   void RecordPrefixUse(const store::ClusterStatePointer& state);
-  absl::Status StartShardWorker(int index, const store::ClusterStatePointer& state);
+  // Returns nullopt unless this process must continue from the previous one's tables.
+  absl::StatusOr<std::optional<shard::SavedShard>> FindNeededTables();
+  // Returns an error on SIGTERM.
+  absl::Status WaitUntilUnneeded(const shard::SavedShard& saved);
+  // Returns the state of etcd, or the saved one if etcd does not answer.
+  store::ClusterStatePointer ResumeIncarnation(const shard::SavedShard& saved);
+  absl::StatusOr<store::ClusterStatePointer> RegisterResumption(Duration timeout);
+  // Replaces the previous process's tables and XDP program. `saved` may be null.
+  absl::Status StartCores(const store::ClusterStatePointer& state, const shard::SavedShard* saved);
+  absl::StatusOr<std::unique_ptr<shard::ShardWorker>> CreateCore(int index);
+  void MaintainSavedTables();
   absl::StatusOr<config::NodeSettings> ApplyConfig(const config::Source& source) override;
   // With a null `new_config`, does nothing unless the machine's addresses have changed.
   absl::Status ReloadWorkers(const shard::ShardConfig* new_config);
@@ -80,7 +92,10 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   shard::ShardConfig core_config_;
   std::set<Ipv4Address> local_addresses_;
   std::unique_ptr<flowlog::FlowLog> flow_log_;
+  std::unique_ptr<TableDirectory> table_directory_;
   std::unique_ptr<ShardFastPath> fast_path_;
+  std::optional<shard::ShardSaver> saver_;
+  store::ClusterStatePointer saved_state_;         // The last that `saver_` has written.
   std::optional<RouteWatchdog> watchdog_;          // Only on the BGP fabric.
   std::unique_ptr<SliceExporter> slice_exporter_;  // Null unless the fabric is BGP.
   std::optional<PrefixHistory> prefix_history_;
@@ -94,7 +109,9 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   std::jthread uplink_prober_;
   std::optional<UsageCollector> usage_collector_;
   std::unique_ptr<usage::UsageService> usage_;
-  Incarnation incarnation_ = 0;
+  shard::TableIdentity identity_;
+  Time resumption_time_ = kNever;  // Until the process has run for long enough with its tables.
+  bool is_registered_ = false;
   bool is_replaced_ = false;
   std::string adapted_timing_;
   absl::Status evacuation_status_ = absl::UnavailableError("not requested");

@@ -76,11 +76,12 @@ class RouteRetention {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<SliceExporter>> SliceExporter::Start(
-    const config::ShardConfig& config, EventSink& events) {
+    const config::ShardConfig& config, bool keeps_routes, EventSink& events) {
   ASSIGN_OR_RETURN(io::RouteExporter exporter,
                    io::RouteExporter::Open("lo", config.bgp_kernel_table));
-  RETURN_IF_ERROR(exporter.SetStaticRoutes({}));
-  return std::unique_ptr<SliceExporter>(new SliceExporter(config, std::move(exporter), events));
+  if (!keeps_routes) RETURN_IF_ERROR(exporter.SetStaticRoutes({}));
+  return std::unique_ptr<SliceExporter>(
+      new SliceExporter(config, keeps_routes, std::move(exporter), events));
 }
 
 absl::StatusOr<RouteWatchdog> SliceExporter::StartWatchdog(const config::ShardConfig& config) {
@@ -94,13 +95,13 @@ absl::StatusOr<RouteWatchdog> SliceExporter::StartWatchdog(const config::ShardCo
                               .lease = lease});
 }
 
-SliceExporter::SliceExporter(const config::ShardConfig& config, io::RouteExporter exporter,
-                             EventSink& events)
+SliceExporter::SliceExporter(const config::ShardConfig& config, bool keeps_routes,
+                             io::RouteExporter exporter, EventSink& events)
     : addresses_(config.core.slice_addresses.value()),
       propagation_time_(config.core.replication.relay_period),
       exporter_(std::move(exporter)),
       events_(events),
-      workers_(config.core.worker_count),
+      workers_(config.core.worker_count, {.is_known = !keeps_routes}),
       thread_([this](const std::stop_token& stop_token) { RunThread(stop_token); }) {}
 
 void SliceExporter::SetAnnouncements(int worker_index,
@@ -133,7 +134,7 @@ bool SliceExporter::HasPendingRoutes() {
 
 std::map<Ipv4Prefix, uint32_t> SliceExporter::ComputeMetrics() const {
   std::map<Ipv4Prefix, uint32_t> metrics;
-  for (const auto& [announcements, first_slice] : workers_) {
+  for (const auto& [announcements, first_slice, is_known] : workers_) {
     for (const auto& [slice, announcement] : announcements) {
       // Only a fallback, because no other route could outrank one that a dead process has left.
       metrics.try_emplace(addresses_.prefix, kMaxMetric);
@@ -159,6 +160,7 @@ void SliceExporter::RunThread(const std::stop_token& stop_token) {
       change_.wait_for(lock, stop_token, wait_time,
                        [this] { return std::exchange(has_change_, false); });
       is_stopping = stop_token.stop_requested();
+      if (!is_stopping && !std::ranges::all_of(workers_, &WorkerRoutes::is_known)) continue;
       if (!is_stopping) metrics = ComputeMetrics();
     }
     if (!is_stopping) {

@@ -21,9 +21,10 @@ namespace shardnat::server {
 // The table is one that the kernel does not forward by. See journal/bgp-fabric.md.
 class SliceExporter {
  public:
-  // `config.core.slice_addresses` must be set. Removes the routes of an earlier process.
+  // `config.core.slice_addresses` must be set. Removes the routes of an earlier process: at once,
+  // or with `keeps_routes` when every worker has set its announcements.
   static absl::StatusOr<std::unique_ptr<SliceExporter>> Start(const config::ShardConfig& config,
-                                                              EventSink& events);
+                                                              bool keeps_routes, EventSink& events);
 
   // While this process is paused or dead, its XDP program still translates. So the child ranks the
   // routes below those of all running shards, and withdraws them when the lease has ended.
@@ -42,9 +43,11 @@ class SliceExporter {
   struct WorkerRoutes {
     std::map<SliceId, wire::Announcement> announcements;
     std::optional<SliceId> first_slice;
+    bool is_known = true;
   };
 
-  SliceExporter(const config::ShardConfig& config, io::RouteExporter exporter, EventSink& events);
+  SliceExporter(const config::ShardConfig& config, bool keeps_routes, io::RouteExporter exporter,
+                EventSink& events);
 
   // Requires `mutex_`.
   std::map<Ipv4Prefix, uint32_t> ComputeMetrics() const;

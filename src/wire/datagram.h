@@ -21,7 +21,7 @@ enum class DatagramType : uint8_t {
 
 // The unauthenticated answer to a hello with another version or an unknown key.
 struct Rejection {
-  uint8_t version = kProtocolVersion;
+  uint8_t version = GetProtocolVersion();
   DatagramType type = DatagramType::kRejection;
 };
 
@@ -55,7 +55,7 @@ struct LinkHeader {
   static constexpr uint8_t kDegraded = 1 << 2;    // The sender sees loss.
   static constexpr uint8_t kOverloaded = 1 << 3;  // The sender has more input than it can read.
 
-  uint8_t version = kProtocolVersion;
+  uint8_t version = GetProtocolVersion();
   DatagramType type = DatagramType::kHello;
   uint16_t flags = 0;
   uint32_t frames_size = 0;

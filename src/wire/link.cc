@@ -173,10 +173,10 @@ void Link::HandleRejection(uint8_t peer_version) {
   if (is_up_ || rejecting_peer_version_ == peer_version) return;
   rejecting_peer_version_ = peer_version;
   const std::string cause =
-      peer_version == kProtocolVersion
+      peer_version == GetProtocolVersion()
           ? "it does not have a key of this node"
           : fmt::format("it uses protocol version {}, and this node uses version {}", peer_version,
-                        kProtocolVersion);
+                        GetProtocolVersion());
   context_.events.ReportEvent({Event::Severity::kWarning, "handshake_failed",
                                fmt::format("{} rejected a handshake: {}", ToString(peer_), cause)});
 }
@@ -251,8 +251,8 @@ LinkStatus Link::GetStatus() const {
     status.state = LinkState::kOneWay;
   } else if (rejecting_peer_version_) {
     status.peer_version = *rejecting_peer_version_;
-    status.state = status.peer_version == kProtocolVersion ? LinkState::kKeyMismatch
-                                                           : LinkState::kVersionMismatch;
+    status.state = status.peer_version == GetProtocolVersion() ? LinkState::kKeyMismatch
+                                                               : LinkState::kVersionMismatch;
   }
   return status;
 }

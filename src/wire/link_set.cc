@@ -123,12 +123,12 @@ void LinkSet::ReceiveDatagram(const Datagram& datagram) {
   const Bytes bytes = datagram.bytes;
   if (bytes.size() < sizeof(Rejection)) return context_.drops.Add(LinkDrop::kMalformedDatagram);
   const auto type = static_cast<DatagramType>(bytes[1]);
-  if (bytes[0] != kProtocolVersion) {
+  if (bytes[0] != GetProtocolVersion()) {
     context_.drops.Add(LinkDrop::kVersionMismatch);
     if (type == DatagramType::kHello) {
       RejectHello(datagram,
                   fmt::format("it uses protocol version {}, and this node uses version {}",
-                              bytes[0], kProtocolVersion));
+                              bytes[0], GetProtocolVersion()));
     }
     return ReceiveRejection(datagram);
   }

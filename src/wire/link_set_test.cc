@@ -193,12 +193,12 @@ TEST_F(LinkSetTest, HostKeyAuthenticatesNoLink) {
 
 TEST_F(LinkSetTest, ReportsVersionMismatch) {
   network_.SetFilter([](Transmission& sent) {
-    sent.bytes[0] = kProtocolVersion + 1;
+    sent.bytes[0] = GetProtocolVersion() + 1;
     return true;
   });
   network_.RunFor(200ms);
   EXPECT_EQ(GetShardLinkStatus().state, LinkState::kVersionMismatch);
-  EXPECT_EQ(GetShardLinkStatus().peer_version, kProtocolVersion + 1);
+  EXPECT_EQ(GetShardLinkStatus().peer_version, GetProtocolVersion() + 1);
 }
 
 TEST_F(LinkSetTest, SilentPeerIsDownAfterTheTimeout) {

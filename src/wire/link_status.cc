@@ -4,6 +4,12 @@
 
 namespace shardnat::wire {
 
+uint8_t GetProtocolVersion() {
+  // With its own section, the upgrade test can make a build of the next version from this one.
+  [[gnu::section(".protocol_version")]] static const volatile uint8_t kProtocolVersion = 5;
+  return kProtocolVersion;
+}
+
 std::string_view GetName(LinkState state) {
   constexpr std::array kNames = {
       "up", "degraded", "one_way", "down", "key_mismatch", "version_mismatch",

@@ -10,7 +10,7 @@
 namespace shardnat::wire {
 
 // The first byte of every datagram.
-inline constexpr uint8_t kProtocolVersion = 5;
+uint8_t GetProtocolVersion();
 
 enum class LinkState : uint8_t {
   kUp,
@@ -26,7 +26,7 @@ struct LinkStatus {
   PeerId peer;
   Endpoint endpoint;
   LinkState state = LinkState::kDown;
-  uint8_t peer_version = kProtocolVersion;
+  uint8_t peer_version = GetProtocolVersion();
   Incarnation peer_incarnation = 0;
   bool is_requested = false;  // By this end.
 };

@@ -73,7 +73,7 @@ absl::StatusOr<json> AddCommonFields(Node& node, const Status& status, json repo
   report.update({{"id", node.GetConfig().node.name},
                  {"pid", getpid()},
                  {"version", SHARDNAT_VERSION},
-                 {"protocol_version", wire::kProtocolVersion},
+                 {"protocol_version", wire::GetProtocolVersion()},
                  {"worker_count", node.GetWorkerCount()},
                  {"settings", node.GetSharedSettings()},
                  {"key_ids", key_ids},

@@ -1,7 +1,10 @@
 """What test_upgrade.py shares with the script that writes its fixtures."""
 
 import os
+import shutil
 import signal
+import tomllib
+from pathlib import Path
 from typing import Sequence
 
 from harness.cluster import REPOSITORY, Cluster, Json
@@ -24,12 +27,21 @@ def list_running_nodes(cluster: Cluster) -> list[str]:
             if node["state"] == "running" and not node["name"].startswith(("etcd", "api"))]
 
 
+def get_table_directory(cluster: Cluster, shard: str) -> Path:
+    config = tomllib.loads(Path(cluster.describe_node(shard)["config_file"]).read_text())
+    return Path(config.get("bpf_directory", "/nonexistent"), shard)  # 0.6.0 has none.
+
+
 def stop_nodes_together(cluster: Cluster, names: Sequence[str],
                         signal_number: int = signal.SIGTERM) -> None:
+    """Also deletes the shards' pinned tables, as a reboot would."""
     for pid in [cluster.describe_node(name)["pid"] for name in names]:
         os.kill(pid, signal_number)
     wait_until(lambda: set(names).isdisjoint(list_running_nodes(cluster)), f"{names} have exited",
                timeout_s=90)
+    for name in names:
+        if name.startswith("shard"):
+            shutil.rmtree(get_table_directory(cluster, name), ignore_errors=True)
 
 
 def select_fields(row: Json, *names: str) -> Json:

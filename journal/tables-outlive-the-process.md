@@ -1,0 +1,59 @@
+# Tables that outlive the process
+
+## Problem
+
+A restarted shard was a new replica with nothing. A rollout that crashed every shard therefore reset every connection, and closed all ports for 2 h 21 min.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Recover sessions from hosts | A host can present a record of a port that has since gone to another flow. |
+| A log and a snapshot in tmpfs | A second copy of each session, and a write for each change. |
+| Reuse the pinned maps in place | The indexes and counts of the worker must be rebuilt anyway. A crash during that, or a new format, would damage the only copy. |
+| A child process that holds descriptors | The tables have no holder between two of them. |
+| **Pin the entries, and copy them into new tables at the start** | |
+
+The old XDP program translates from the old tables until the new ones are complete. A marker then makes those the current ones, and the programs are swapped.
+The price is twice the memory during a start, and a snapshot afterwards, because the sessions get new ids.
+
+## What is saved
+
+Session entries are saved as they are. A port's release is 32 bytes in a checksummed block, in place of the queue on the heap: without the releases, a
+restart would have to quarantine every port. The other parts are small and have log records, so each table keeps those records, and rewrites them from a snapshot.
+A new replicated part thus needs no code for this.
+
+The process can die between any two stores. Each count and pointer is therefore one word with 15 bits of checksum. One word names the entry whose checksum is
+being updated, and only that one may be inconsistent. A test kills a process 300 times in such a loop, and another flips each bit of a small table.
+The second found that a release of zeros had the checksum 1, so one flipped bit in an unused entry made a valid one.
+
+## Where a restart differs from a pause
+
+Each of the first six has a violation in `model/ownership.pml` without its rule.
+
+| Difference | Rule |
+|---|---|
+| The table is another copy | It has every session, and every release. |
+| The commit index is gone | Every session that is not live becomes unconfirmed. |
+| The record is gone | It is saved before any message, transaction or discard that depends on it. |
+| A proposed learner's stream is gone | The owner first forces a write of the record. |
+| The replaced buddies are gone | The owner continues as after a takeover, so it waits for every lease. |
+| Ids would repeat within an epoch | The state gets `epoch << 8` plus the restarts as its epoch, so referrals, quotas and summaries needed no change. Stream numbers and relayed requests include the count too. |
+| Session ids differ from the other replica's | A restored buddy never continues a log, and treats a handoff as a takeover. |
+| A learner no longer acks | It repeats a Reject, which gets it the Release. |
+
+My first model cleared `preparing` at a restart and kept `replacing`. The owner then granted leases to a buddy that was being replaced, and spin found a
+translation after a committed Delete. The product does not act as the owner at all until the proposal is resolved.
+
+A shard that no record names starts as a new incarnation. So the usual restart, after a failover, behaves as before.
+
+## A table that crashes its process
+
+Starting empty would be wrong: if a bad build crashes every shard, all would register anew, and the slices would reset. The process instead stays out of the
+cluster, like a paused one, until no record names it. Only fatal signals count, so SIGKILL from an operator or a test does not.
+
+## Limits
+
+- Ticks and flags other than `has_ended` have no checksum. The restart treats them as uncertain, as a takeover does.
+- Rate buckets lose their state at a rewrite of the records, which grants at most one burst.
+- An owner that restarts with an unanswered proposal needs etcd.
