@@ -54,6 +54,7 @@ A model tester's workload, on four VMs: plain, lossy, masquerading, and behind a
 |---|---|---|---|---|
 | Short; all | 1,006,448 | 62 | 4 | Three RSTs lost inside a stopped agent, which then carried the packets. One server that had acknowledged only the SYN was not probed |
 | Default; none of agents | 1,004,887 | 110, with such faults | 4 | Three such servers, which are now probed once a SYN cookie has expired. One socket vanished after the server's FIN, which now counts as unfinished |
+| Short; shards, pauses and moves, with the data path in the kernel | 1,010,904 | | 2 | Not traced. Both were in VMs with conntrack, 140 s after the last close |
 
 The runs before probes waited only 12 s, so some of their leftovers still had a socket.
 

@@ -73,7 +73,7 @@ struct PacketTime {
 
 // The probes since a TCP flow's last packet.
 struct SocketProbes {
-  static constexpr tunnel::CoarseTime kMaxAckDelay = 16;  // Of the VM. About 1 s.
+  static constexpr tunnel::CoarseTime kMaxAckDelay = 16;  // About 1 s.
 
   tunnel::CoarseTime last_time = 0;
   uint8_t count = 0;
@@ -135,8 +135,8 @@ struct FlowEntry {
     if (!packet.has_header || !(is_outbound ? probes.awaits_vm : probes.awaits_remote)) {
       return false;
     }
-    // A later ACK may be a window update, which the remote endpoint needs.
-    if (is_outbound && !packet.segment.HasFlag(packet::tcp::kRst) &&
+    // A later ACK may be a window update, which the other endpoint needs.
+    if (!packet.segment.HasFlag(packet::tcp::kRst) &&
         now - probes.last_time > SocketProbes::kMaxAckDelay) {
       return false;
     }

@@ -188,7 +188,8 @@ class TcpConnection {
   // A server that may have no socket yet could take a probe for the ACK of a SYN cookie.
   bool CanProbeRemote(bool has_cookie_expired) const {
     return has_vm_acked_ && !is_syn_pending_ && !IsClosed() &&
-           (has_cookie_expired || !has_syn_ || !FollowsSyn(remote_ack_) || has_remote_sent_data_);
+           (!has_syn_ || !FollowsSyn(remote_ack_) || has_remote_sent_data_ ||
+            (has_cookie_expired && remote_ack_ != vm_end_));
   }
   bool IsClosed() const {
     return is_refused_ || IsResetByRemote() || IsResetByVm() || AreBothFinsAcked();
