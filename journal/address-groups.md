@@ -26,8 +26,10 @@ by the mechanism for a home without ports. So lookups, hosts and the ownership p
 - **An old referral.** A flow that was referred to a shared slice keeps the referral for some seconds after its end. Its successor on the same ports got a shared address there, until the target checked the tenant too.
 - **A group that the home's map lacks.** The home takes a referral to an unknown slice as ended. So a tenant's record names a map version, and raises the floor.
 - **An ended session that waits for a deposed owner's lease.** A new connection on its ports normally revives it, because the deposed owner would translate that connection
-  with the old port. For a tenant that has since got dedicated addresses, it can get a shared address or be refused. It is refused, because the client can retry with another port.
-  One of the first 200 seeds reached it. The seeds' checker excuses only such a refusal: after a fault, for a dedicated tenant, and after an earlier flow on the same ports that was not seen on a dedicated address.
+  with the old port. A tenant that has since got dedicated addresses would get a shared one. The first version refused such a connection, and the seeds' checker excused that
+  as rare, since one of 200 seeds reached it. That guess was wrong: a client that reuses its ports had 143 refusals within 10 s of one crash. Now the owner deletes the session, withholds its port
+  until the lease's end plus the quarantine, and refers the flow. It does the same on a drained or released address. The excuse is gone. One risk remains, only for connections that were refused before: if the host also misses the redirect, and its router
+  reaches only the deposed owner, a segment leaves with the old port and the server resets the connection.
 - **A session can precede its prefix in a snapshot.** The port space therefore also grows by a record's address. Such an address is not announced: on a BGP fabric its /32 would outrank the owner's block.
 
 A wrong guess: the checker first remembered only the sessions of live flows. It reported an abandoned connect's successor, which had correctly kept that session.

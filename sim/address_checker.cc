@@ -104,20 +104,6 @@ Time AddressChecker::GetSessionStartTime(const Flow& flow) const {
   return first->start_time;
 }
 
-bool AddressChecker::MayFollowSharedSession(const Flow& flow) const {
-  const auto history = tenant_histories_.find(flow.key.tenant);
-  const auto is_dedicated = [](const Version& version) {
-    return !version.dedicated_addresses.empty();
-  };
-  const auto is_shared_predecessor = [&](const Flow& other) {
-    return other.index < flow.index && other.key == flow.key &&
-           !(other.public_endpoint && IsDedicated(other.public_endpoint->address));
-  };
-  return flow.refusal_count > 0 && history != tenant_histories_.end() &&
-         IsAllowed(history->second, flow.start_time, is_dedicated) &&
-         std::ranges::any_of(traffic_.flows(), is_shared_predecessor);
-}
-
 void AddressChecker::CheckAdmission(const Flow& flow) {
   CheckLiveFlow(flow);
   const Time start_time = GetSessionStartTime(flow);

@@ -23,9 +23,6 @@ class AddressChecker {
 
   // Whether `--wait` would have returned for the commits of every change.
   bool AreChangesCommitted() const { return pending_commits_.empty(); }
-  // Whether `flow` may have been refused because the session of its predecessor has a shared
-  // address, and remains for a deposed replica's lease.
-  bool MayFollowSharedSession(const Flow& flow) const;
 
  private:
   // What a tenant's new flows may get, or whether an address takes new flows.

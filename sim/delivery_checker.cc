@@ -68,9 +68,8 @@ bool DeliveryChecker::IsExcused(const SentPacket& packet, bool is_first_packet) 
   const TenantId tenant = packet.flow->key.tenant;
   return std::any_of(excuses_.begin(), excuses_.end(), [&](const Excuse& excuse) {
     return (is_first_packet || excuse.scope == Scope::kAllPackets) &&
-           excuse.tenant.value_or(tenant) == tenant &&
-           (excuse.flow == nullptr || excuse.flow == packet.flow) &&
-           packet.send_time <= excuse.end && packet.send_time >= excuse.start;
+           excuse.tenant.value_or(tenant) == tenant && packet.send_time <= excuse.end &&
+           packet.send_time >= excuse.start;
   });
 }
 

@@ -25,7 +25,6 @@ class DeliveryChecker {
     Time start;
     Time end = kNever;
     std::optional<TenantId> tenant;  // Empty for every tenant.
-    const Flow* flow = nullptr;      // Null for every flow.
   };
 
   DeliveryChecker(World& world, const Traffic& traffic, Duration max_delay)

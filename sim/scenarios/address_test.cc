@@ -241,19 +241,48 @@ TEST(AddressTest, OldReferralToASharedSliceOpensNoSessionAfterAnAllocation) {
 }
 
 TEST(AddressTest, SharedSessionThatRemainsForALeaseGivesItsSuccessorNoSharedAddress) {
-  AddressScenario scenario;
-  FlowSpec spec = scenario.PlaceOnSlice({scenario.GetVm()}, SliceId{3});
+  Options options = GetOptions();
+  SetPortCount(options, 1);
+  AddressScenario scenario(options);
+  constexpr SliceId kHome{3};
+  FlowSpec spec = scenario.PlaceOnSlice({scenario.GetVm()}, kHome);
   const Flow& flow = scenario.ConnectFlow(spec);
   const Ipv4Address address = scenario.AddAndAllocate();
-  scenario.cluster().PauseNode(scenario.GetOwner(SliceId{3}));
+  scenario.cluster().PauseNode(scenario.GetOwner(kHome));
   ASSERT_TRUE(scenario.WaitUntilHealthy());
   scenario.CloseFlows({&flow});
   scenario.RunFor(10ms);
   spec.inside_port = flow.key.inside.port;
-  EXPECT_EQ(scenario.ConnectFlow(spec).refusal_count, 1);
-  EXPECT_EQ(scenario.CountRefusals("dedicated_ports_exhausted"), 1);
-  scenario.RunFor(2 * kSessionLifetime);
-  EXPECT_EQ(ListAddresses({&scenario.ConnectFlow(spec)}), std::set{address});
+  const Flow& successor = scenario.ConnectFlow(spec);
+  EXPECT_EQ(ListAddresses({&successor}), std::set{address});
+  EXPECT_EQ(scenario.CountRefusals("dedicated_ports_exhausted"), 0);
+  EXPECT_TRUE(scenario.AuditFlow(successor));
+
+  // The quarantine of the home's only port starts at the end of the old owner's lease.
+  const FlowSpec other = scenario.PlaceOnSlice({scenario.GetVm(2)}, kHome);
+  scenario.RunFor(options.shard.slice.nat.port_quarantine_same_remote + 200ms);
+  EXPECT_NE(scenario.ConnectFlow(other).public_endpoint, flow.public_endpoint);
+  scenario.RunFor(options.shard.replication.lease);
+  EXPECT_EQ(scenario.ConnectFlow(other).public_endpoint, flow.public_endpoint);
+}
+
+TEST(AddressTest, SessionThatRemainsForALeaseGivesItsSuccessorNoReleasedAddress) {
+  AddressScenario scenario;
+  const Ipv4Address address = scenario.AddAndAllocate();
+  FlowSpec spec = scenario.PlaceOnSlice({scenario.GetVm()}, SliceId{3});
+  const Flow& flow = scenario.ConnectFlow(spec);
+  scenario.cluster().PauseNode(scenario.GetOwner(scenario.GetGroup(address)));
+  ASSERT_TRUE(scenario.WaitUntilHealthy());
+  scenario.CloseFlows({&flow});
+  ASSERT_TRUE(scenario.administrator().ReleaseAddress(address).ok());
+  scenario.WaitForCommits();
+  spec.inside_port = flow.key.inside.port;
+  const Flow& successor = scenario.ConnectFlow(spec);
+  ASSERT_TRUE(successor.is_established);
+  EXPECT_NE(successor.public_endpoint->address, address);
+  EXPECT_FALSE(scenario.WaitForState(address, AddressState::kFree, 500ms));
+  EXPECT_TRUE(scenario.WaitForState(address, AddressState::kFree, 5s));
+  EXPECT_TRUE(scenario.AuditFlow(successor));
 }
 
 TEST(AddressTest, LostGroupRefusesItsTenantsAndKeepsItsAddressesUntilItIsReopened) {

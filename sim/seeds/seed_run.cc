@@ -56,7 +56,6 @@ class SeedRun {
     if (IsPassing()) AuditFlows(Side::kServer);
     if (IsPassing()) AuditFlows(Side::kVm);
     if (plan_.has_single_faults) {
-      if (address_operator_) ExcuseRefusedSuccessors();
       deliveries_.CheckDeliveries();
       operator_.CheckDrainsTookNoFlows(kMapPropagationDelay, last_outage_end_);
     }
@@ -87,14 +86,6 @@ class SeedRun {
       deliveries_.AddExcuse({Scope::kFirstPackets});
     if (plan_.session_cap) {
       deliveries_.AddExcuse({.scope = Scope::kFirstPackets, .tenant = kCappedTenant});
-    }
-  }
-
-  void ExcuseRefusedSuccessors() {
-    if (last_outage_end_ == Time()) return;  // Without a fault, no replica was deposed.
-    for (const Flow& flow : simulation_.traffic().flows()) {
-      if (!simulation_.address_checker().MayFollowSharedSession(flow)) continue;
-      deliveries_.AddExcuse({.scope = Scope::kFirstPackets, .flow = &flow});
     }
   }
 

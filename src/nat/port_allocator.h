@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -77,6 +78,10 @@ class PortAllocator {
   void ClearTenantAddresses() { tenant_addresses_.clear(); }
   uint32_t CountBoundPorts(Ipv4Address address) const {
     return pool_.GetCount(PortState::kBound, ports_.FindAddressIndex(address).value());
+  }
+  bool MayUseAddress(TenantId tenant, Ipv4Address address) const {
+    return std::ranges::binary_search(GetUsableAddresses(tenant),
+                                      ports_.FindAddressIndex(address).value());
   }
   bool HasUsableAddress(TenantId tenant) const { return !GetUsableAddresses(tenant).empty(); }
   // In a dedicated space, the highest PortUsage::GetUtilization() of one tenant's addresses.

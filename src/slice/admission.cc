@@ -111,8 +111,10 @@ void Admission::CreateSession(Time now, const TransitPacket& packet) {
   }
   const bool must_refer = table_.MustRefer(packet.header.tenant);
   if (nat::Session* ended_session = sessions_.FindByFlow(packet.GetFlow())) {
-    // It has a shared address, and must stay while a deposed replica may translate it.
-    if (must_refer) return RefuseAfterBarrier(now, packet, Refusal::kDedicatedPortsExhausted);
+    if (must_refer ||
+        !sessions_.ports().MayUseAddress(ended_session->tenant, ended_session->public_address)) {
+      return ReplaceEndedSession(now, packet, *ended_session);
+    }
     logger_.ReviveSession(now, *ended_session, fastpath::GetSessionNumber(packet.header.marks));
     queues_.PushPacket(now, {WaitCause::kNumberCommit}, packet, log_.AppendBarrier());
     return quotas_.RecordNewSession(now, ended_session->tenant);
@@ -130,6 +132,16 @@ void Admission::CreateSession(Time now, const TransitPacket& packet) {
     sessions_.publisher().HoldSession(sessions_.GetId(*session));
   quotas_.RecordNewSession(now, session->tenant);
   context_.activity.Add(Activity::kSessionCreated);
+}
+
+void Admission::ReplaceEndedSession(Time now, const TransitPacket& packet, nat::Session& session) {
+  const Time lease_end_time =
+      sessions_.clock().ToTime(sessions_.lifetimes().GetPortReleaseTick(session));
+  const Duration quarantine = context_.settings.nat.port_quarantine_same_remote;
+  closure_.WithholdPort(now, session.GetPublicEndpoint(),
+                        std::max(now, lease_end_time) + quarantine, log_);
+  logger_.Delete(session);
+  queues_.PushPacket(now, {WaitCause::kSessionCommit, sessions_.GetId(session)}, packet);
 }
 
 const nat::Session* Admission::BindPort(Time now, const TransitPacket& packet) {

@@ -67,6 +67,9 @@ class Admission : private quota::QuotaDelegate {
   std::optional<Obstacle> FindObstacle(Time now, TenantId tenant) const;
   bool IsAdmitted(const packet::FlowKey& flow) const;
   void CreateSession(Time now, const TransitPacket& packet);
+  // For a flow that may no longer get the address of its ended `session`. A deposed replica may
+  // still translate that, so its port stays withheld. `packet` is processed again after the commit.
+  void ReplaceEndedSession(Time now, const TransitPacket& packet, nat::Session& session);
   // Returns null if this slice has no port for `packet`.
   const nat::Session* BindPort(Time now, const TransitPacket& packet);
   // A deposed owner must not refuse a flow that its successor admits.
@@ -90,7 +93,7 @@ class Admission : private quota::QuotaDelegate {
   const ReplicatedTable& table_;
   nat::SessionTable& sessions_;
   nat::SessionLogger& logger_;
-  const Closure& closure_;
+  Closure& closure_;
   RateBuckets& rate_buckets_;
 
   WaitQueues& queues_;

@@ -91,11 +91,15 @@ void Closure::RecordUnmatchedPacket(Time now, const packet::PacketView& packet,
   if (!is_segment && packet.kind != packet::PacketKind::kUdp) return;
   const nat::IdleTimeouts& longest = context_.longest_timeouts;
   const Duration delay = GetReuseDelay(is_segment ? longest.tcp_established : longest.udp);
-  Time& release_time = release_times_.try_emplace(endpoint, now).first->second;
-  if (release_time >= now + delay) return;
-  release_time = now + delay + delay / kSlackDivisor;
+  if (IsWithheld(now + delay, endpoint)) return;
+  WithholdPort(now, endpoint, now + delay + delay / kSlackDivisor, log);
+}
+
+void Closure::WithholdPort(Time now, Endpoint public_endpoint, Time release_time,
+                           replication::Log& log) {
+  release_times_[public_endpoint] = release_time;
   proto::ClosureRecord record;
-  AddWithheldPort(endpoint, release_time - now, record);
+  AddWithheldPort(public_endpoint, release_time - now, record);
   LogRecord(kClosureRecordType, record, log);
 }
 

@@ -27,6 +27,7 @@ class Closure {
 
   void Close(Time now, Epoch reset_epoch, replication::Log& log);
   void Open(Time now, replication::Log& log) { Close(now, /*reset_epoch=*/0, log); }
+  void WithholdPort(Time now, Endpoint public_endpoint, Time release_time, replication::Log& log);
   // The inbound `packet` is addressed to a port of the slice that has no session.
   void RecordUnmatchedPacket(Time now, const packet::PacketView& packet, replication::Log& log);
   // In every role. Forgets a bounded number of ports that are no longer withheld.
