@@ -50,4 +50,8 @@ An allocated address that had never carried a flow added 17 KiB of resident memo
 which by calculation adds 32 KiB on each replica, and the group's 2 MiB of chains. The API first listed all addresses for each change, as the commands do,
 and its median grew from 32 to 58 ms within 1,000 tenants. It now plans from its watch.
 
+`workloads/peak-dedicated.toml` ran once, with shortened phases, at 5% of its load and on three busy CPUs, which made the run invalid. None of its 350,306 flows, 27,547 of them dedicated,
+had a wrong address or broke. It refused 876 first packets: 422 as `buddy_unreachable`, 404 as `quota_unavailable` and 50 as `overload`. Most losses followed the pause, and six the added shard. The cause of the
+`quota_unavailable` ones is not known; each of its 5,441 tenants has a cap, and so a ledger.
+
 Not built: a group as its tenants' home. A dedicated flow still costs a referral, its commit, a relay, a redirect and the sweep, besides the session. That cost has not been measured.
