@@ -39,9 +39,21 @@ A hypervisor's NIC may run another XDP program, or have an MTU at which its driv
 So TC can do everything, and XDP only decapsulates early. Its marker in the Ethernet header is a secret instead of a constant, so the order of attachment does not matter. It is a
 pinned link, because a program that outlived that secret would discard every delivery.
 
+## First runs
+
+Single runs on three CPUs of a busy machine, in a local cluster. Speed has not been compared yet.
+
+| Case | Result |
+|---|---|
+| The agent paused for 60 s, with 20 old and 36 new flows | No loss; the longest gap was 9 ms |
+| The host's router crashes, three times | Outbound gaps of 34, 18 and 31 ms, and no loss |
+| Another tenant's VM sends 470,000 SYNs/s | No loss. With a table of 65,536 sessions and no cap, that tenant filled the shards' tables instead |
+| It sends UDP | No loss, but the CPUs gave only 176,000 packets/s |
+
 ## Wrong guesses
 
 - That only the usual layout of TCP options needs parsing. A test had timestamps and SACK without padding; a `bpf_loop` handles any layout.
 - That a change of the tables' layout may drop everything. The VM's MAC address and the marker's secret must stay, or the upgrade loses deliveries.
 - clang merged stores to adjacent fields of `__sk_buff`, and added to the context pointer for a conditional load. The verifier rejects both; volatile accesses prevent them.
 - On Linux 6.1 a socket cannot send a train through a device without checksum offload, so a first test of GRO saw single segments.
+- That a lost echo in a test came from a stalled machine. Its probe had a partial UDP checksum, and the kernel completed that in the reflected frame. Removing and adding the outer headers clears that state.
