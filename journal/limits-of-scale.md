@@ -54,3 +54,8 @@ so their acknowledgments name that version. If none names a newer one, the host 
 
 **Still open:** each attachment, agent restart and key refresh costs 4 S announcements. At 100 attachments a second that is a constant 400 a second for each shard, but a restart of all agents at once sends 4 S V.
 A first attachment needs none, yet a token does not say that it is the first, because move counters come from the clock. A flag in the token, and one in the host's pinned table for a finished announcement, would leave only moves and key refreshes.
+
+## 256 shards in the simulator
+
+With 20,000 hosts and 8 routers, the loss of eight shards lost no packet of 32 flows and delayed one by 22 ms, against 8 ms with 64 shards. `docs/capacity.md` has the message counts.
+Those of a shard stay constant, but a router's and etcd's grow with S. That run had 40,000 VMs: one with 400,000 was stopped during its setup, because `MemoryStore::ListChanges` scans every key on each write.

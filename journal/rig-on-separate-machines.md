@@ -43,7 +43,13 @@ The checker found no double binding, early reuse, misdelivery, corruption, isola
 
 - One generator's machine was saturated: its threads were up to 11.5 s late, and its overlay lost 226,000 datagrams. I had given the generators the worst machines, thinking that they could only make a run invalid.
 - One shard machine lost its links 15,000 times. When its buddy crashed, shard-56 took shard-57 on the same machine as the buddy of a slice, and kept it for 129 s. My guess is that each lost link aborts a learner's snapshot.
-- The examples in the report are timeouts, but it keeps only eight, and did not yet count resets apart.
+
+The records of single flows were not kept, only eight examples of each metric, so most of these flows cannot be classified. The examples are merged in the order of the parts, which shows this much:
+
+- All examples of broken flows are timeouts on the fourth of 16 generator machines, the saturated one. So the first three had no broken flow: no RST, changed endpoint or failed audit among 3/16 of the flows, on all slices. Nothing is known about the other twelve.
+- All examples of lost mappings are on the first generator machine. They were therefore not broken, and each was still open at the audit, which it passed. **These eight mappings were not lost.**
+- All eight are on shard-56's slices. It had handed them to shard-1 at 82 s, took them back at shard-1's crash at 100 s, and kept them until 231 s while its links flapped. The checker counts any later inbound outage of 200 ms, outside a scripted fault, against that crash.
+  A healthy buddy could have taken the slices, but shard-57 shared the machine. That is a defect in availability.
 
 A packet cost 38% more CPU on shards than with 8, 67% more on routers and 60% more in all, against a goal of 25%. That window of 15 s already had slices displaced by false takeovers.
 A router sends twice the probes for the same packets, and at a quarter of the rate such fixed costs weigh four times as much. No control with 64 shards has run.
@@ -56,12 +62,14 @@ For the next attempt: screen all machines under load, give generators 8 vCPUs, a
 
 ### `peak.toml` on one borrowed machine
 
-Unanswered, because neither borrowed machine was idle: their hypervisors withheld many of the 32 vCPUs.
+Three valid runs in a row are still missing. In the first three runs the hypervisors withheld many of the 32 vCPUs. The second machine also ran one or two simulator processes.
 
-| Generators | Steal, vCPUs | Latest probes of the first generators | Lost packets |
-|---|---|---|---|
-| Sleep between packets | 10.9 | 79 to 97 ms | 4 |
-| Poll continuously on their own CPUs | 7.3 | 21 to 62 ms | 4 |
-| The same on a second machine, beside a simulator process | 6.5 | 25 to 47 ms | 7 |
+| Machine, generators | Steal, vCPUs | Latest probes | Lost packets | Stranded | Verdict |
+|---|---|---|---|---|---|
+| First, sleeping between packets | 10.9 | 79 to 97 ms | 4 | 398 | Invalid |
+| First, polling continuously on their own CPUs | 7.3 | 21 to 62 ms | 4 | 413 | Invalid |
+| Second, polling | 6.5 | 25 to 47 ms | 7 | 415 | Invalid |
+| The same, seed 2 | 0.04 | 32 ms, on one generator | 6 | 346 | Invalid |
+| The same, seed 3 | 0.02 | Within the limit | 5 | 354 | Valid, but failed |
 
-All were invalid, and failed bounds of the target tier. They stranded 398, 413 and 415 packets, against a bound of 400 that was set without a measurement.
+All failed the target tier. The valid run missed one bound: the 99th percentile of steady first packets was 1.85 ms, against 1 ms. The bound of 400 stranded packets was set without a measurement.
