@@ -75,6 +75,8 @@ void PathQuality::EndSample(Time now) {
   const Duration first_hold_down = kFirstHoldDown * health_period_;
   if (now < hold_down_end_) {
     if (had_loss_) hold_down_end_ = std::max(hold_down_end_, now + first_hold_down);
+    // An idle path's samples have so few probes that a second loss in one of them is rare.
+    if (is_heavy) loss_time_ = now;
   } else if (lossy_sample_count_ >= kMaxLossySampleCount) {
     hold_down_ = now < hold_down_end_ + kRecurrenceWindow * health_period_
                      ? std::min(kHoldDownGrowthFactor * hold_down_, kMaxHoldDown * health_period_)

@@ -65,6 +65,19 @@ TEST_F(PathQualityTest, LastingLossOrDelayIsHeldDownUntil5SecondsAfterItsEnd) {
   }
 }
 
+TEST_F(PathQualityTest, IdlePathThatLosesEveryOtherProbeKeepsFailing) {
+  RunFor(1s, {.loss_percent = 50});
+  for (int count = 0; count < 20; ++count) {
+    quality_.RecordProbe(now_ += 500ms);
+    quality_.RecordProbe(now_ += 500ms);
+    ASSERT_TRUE(quality_.IsFailing(now_)) << count;
+    quality_.RecordEcho(now_, 1ms, 2);
+  }
+  RunFor(2500ms, {});
+  EXPECT_FALSE(quality_.IsFailing(now_));
+  EXPECT_TRUE(IsDegraded());
+}
+
 TEST_F(PathQualityTest, HoldDownGrowsWithEachRecurrenceAndIsThenForgotten) {
   for (const double expected_seconds : {5, 30, 180, 180}) {
     RunFor(1s, {.loss_percent = 50});
