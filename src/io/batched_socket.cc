@@ -10,7 +10,8 @@
 namespace shardnat::io {
 namespace {
 
-constexpr size_t kBatchSize = 64;
+// A flush cannot be interrupted, so it must be a small part of a worker's iteration.
+constexpr size_t kBatchSize = 16;
 
 }  // namespace
 

@@ -81,17 +81,19 @@ absl::Status ShardFastPath::ConnectWorker(Worker& worker, shard::ShardWorker& co
   const int index = worker.GetIndex();
   // Peers take a worker for dead if it completes no poll for this long.
   const Duration timeout = core.GetConfig().link.shard_heartbeat.GetTimeout();
-  worker.SetMaxPollInterval(timeout / 2);
+  worker.SetMaxPollInterval(timeout * 2 / 5);
   core.SetPollBudget(
       [&worker, timeout] { return os::ReadClock() > worker.GetLastPollTime() + timeout / 12; });
   DirectOutput& uplink = uplinks_[index];
   worker.AddOutput({[&uplink] { uplink.FlushPackets(); },
                     [&uplink](CounterMap& total) { uplink.AddDropCounters(total); },
                     std::bind_front(&DirectOutput::TryWriteTrain, &uplink)});
-  RETURN_IF_ERROR(worker.SetLastInput(kernel_->GetFirstPacketQueue(index).GetDescriptor(),
-                                      [this, index, &core](Time& now, InputState input_state) {
-                                        return ReadFirstPackets(now, input_state, index, core);
-                                      }));
+  RETURN_IF_ERROR(
+      worker.SetLastInput(kernel_->GetFirstPacketQueue(index).GetDescriptor(),
+                          [this, index, &worker, &core](Time& now, InputState input_state) {
+                            worker.PollIfOverdue(now);
+                            return ReadFirstPackets(now, input_state, index, core);
+                          }));
   return worker.AddDatagramInput(
       {.descriptor = kernel_->GetQueue(index).GetDescriptor(),
        .read_datagrams = [this, &worker, &core](Time& now) { return ReadQueue(now, worker, core); },

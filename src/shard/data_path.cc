@@ -180,13 +180,17 @@ void DataPath::RunTimers(Time now) {
   hosts_.Poll(now);
 }
 
-Time DataPath::Poll(Time now, InputState input_state, Time oldest_held_arrival) {
+void DataPath::ReportProgress(Time now) {
   // For this long the fast path answers probes without its worker. First packets wait as long for a
   // worker that has stopped.
+  const Time heartbeat_end = now + config_.link.shard_heartbeat.GetTimeout();
+  // The driver flushes the uplink after Poll(), so only the previous iteration has finished.
+  fastpath::ReportWorkerProgress(tables_, worker_index_, finished_time_, heartbeat_end);
+}
+
+Time DataPath::Poll(Time now, InputState input_state, Time oldest_held_arrival) {
   const Duration heartbeat_timeout = config_.link.shard_heartbeat.GetTimeout();
   const Time read_time = input_state == InputState::kDrained ? now : last_arrival_time_;
-  // The driver flushes the uplink after this call, so only the previous iteration has finished.
-  fastpath::ReportWorkerProgress(tables_, worker_index_, finished_time_, now + heartbeat_timeout);
   FlushDatagrams();
   // Until a router has noticed a restart, it would take this progress for the previous process's.
   start_time_ = std::min(start_time_, now);

@@ -66,6 +66,8 @@ class DataPath {
 
   size_t GetUnsentDatagramCount() const { return batch_.GetTrainCount(); }
   void FlushDatagrams() { batch_.Flush(sender_); }
+  // Call it before each Poll() and the work that leads to it, which may take long.
+  void ReportProgress(Time now);
   // Precedes Poll() in each of the worker's control steps.
   void RunTimers(Time now);
   // Ends an iteration, and returns the time of the next. The worker holds no packet that arrived

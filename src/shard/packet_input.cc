@@ -155,6 +155,9 @@ std::optional<SliceInput> PacketInput::AnswerHostMessage(Time now, Bytes datagra
   const auto header = tunnel::ReadHeader<AttachedHeader>(datagram);
   const Bytes body = datagram.subspan(std::min(datagram.size(), sizeof(AttachedHeader)));
   if (!header || body.size() < sizeof(Ipv4Address)) return Drop(ShardDrop::kMalformedDatagram);
+  // The host repeats a notice. A replay of many would delay a worker that has just taken over.
+  if (history.is_copy && header->stamp.message_type == MessageType::kCloseNotices)
+    return std::nullopt;
   const auto sender = Authenticate(*header, {Load32(body.data())}, body);
   if (!sender) return std::nullopt;
   if (header->stamp.message_type == MessageType::kPathEcho) {

@@ -333,6 +333,7 @@ Time ShardWorker::RunSliceTimers(InputState input_state) {
 
 Time ShardWorker::Poll(Time now, InputState input_state) {
   context_.now = now;
+  context_.data_path.ReportProgress(now);
   context_.links.RunTimers(now, input_state);
   // While this worker loses input, the silence of a flow or of a host proves nothing.
   const bool is_saturated = context_.links.IsWorkerSaturated(now);

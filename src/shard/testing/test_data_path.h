@@ -21,6 +21,7 @@ class TestDataPath final : private DataPath::Handler,
     slice_.ActivateTable(sessions.table_id(), /*is_complete=*/false);
     slice_.SetTableCommitTime(0);
     slice_.SetLeaseEnd(kNever);
+    path.ReportProgress(now);
     path.RunTimers(now);
     path.Poll(now, InputState::kDrained, kNever);
   }
@@ -55,6 +56,7 @@ class TestDataPath final : private DataPath::Handler,
   }
   void RunFor(Duration duration) {
     now += duration;
+    path.ReportProgress(now);
     path.RunTimers(now);
     path.Poll(now, InputState::kDrained, kNever);
   }
