@@ -89,6 +89,25 @@ TEST_F(RestartTest, OwnerCommitsNothingWhileItsEarlierProposalMayApply) {
   ExpectFlowsToContinue();
 }
 
+TEST_F(RestartTest, PacketThatOnlyTheBuddySawRenewsItsSessionAfterASecondRestart) {
+  const Duration timeout = Options().shard.slice.nat.timeouts.udp;
+  const Flow& flow = sim_.ConnectFlow(
+      sim_.PlaceOnSlice({.vm = sim_.GetVm(), .protocol = packet::Protocol::kUdp}, kSlice));
+  const Node owner = sim_.GetOwner(kSlice);
+  const Node buddy = sim_.GetBuddy(kSlice);
+  sim_.IsolateFromStore({kAllShards});
+  sim_.cluster().RestartProcess(buddy);
+  sim_.RunFor(timeout / 2);
+  const Network::RuleId cut = sim_.CutLinks({owner}, {kAllRouters});
+  sim_.RunFor(500ms);
+  ASSERT_TRUE(sim_.ProbeFlow(flow, Side::kVm, 10ms));
+  sim_.cluster().RestartProcess(buddy);
+  sim_.RunFor(2s);  // The routers discard their copies.
+  sim_.network().RemoveRule(cut);
+  sim_.RunFor(timeout * 9 / 10);
+  EXPECT_TRUE(sim_.ProbeFlow(flow, Side::kServer));
+}
+
 TEST_F(RestartTest, TenantsCapHoldsAfterARestart) {
   sim_.administrator().SetTenantSettings(sim_.GetVm().tenant, {.session_cap = 10});
   sim_.RunFor(1s);

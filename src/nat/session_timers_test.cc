@@ -33,6 +33,12 @@ TEST_F(SessionTimersTest, SpreadsAPassOverItsTickUnlessItIsLate) {
   EXPECT_EQ(fired_count_, 399);
 }
 
+TEST_F(SessionTimersTest, DeadlineOfZeroIsDue) {
+  SetTimer(1, 0);
+  timers_.FireDueTimers(5, count_timer_, 1);
+  EXPECT_EQ(fired_count_, 1);
+}
+
 TEST_F(SessionTimersTest, PacesScatteredTimers) {
   constexpr uint32_t kDueCount = 400;
   for (uint32_t index = 0; index < kDueCount; ++index) SetTimer(1 + index * 32, 5);

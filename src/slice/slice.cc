@@ -46,6 +46,7 @@ absl::Status Slice::Restore(Time now, const nat::SavedTable& saved) {
   RETURN_IF_ERROR(table_->Restore(now, saved));
   // An owner adds the lease to this time, which covers the previous process's XDP program.
   table_->sessions().lifetimes().RecordUnseenPackets(now);
+  restore_time_ = now;
   table_->SetHoldsSlice();
   fast_slice_.PrepareChange(*table_, /*is_owner=*/false);
   return absl::OkStatus();
@@ -53,6 +54,8 @@ absl::Status Slice::Restore(Time now, const nat::SavedTable& saved) {
 
 void Slice::ReplaceTable(std::unique_ptr<ReplicatedTable> table) {
   std::swap(table_, table);
+  // The owner may never ask for the restored table, because each process repeats the table ids.
+  if (restore_time_) table_->sessions().lifetimes().RecordUnseenPackets(*restore_time_);
   fast_slice_.PrepareChange(*table_, /*is_owner=*/false);
   if (table->sessions().GetSessionCount() == 0) return RetireTable(std::move(table));
   table->sessions().ReleaseCapacity();

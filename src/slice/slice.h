@@ -143,6 +143,7 @@ class Slice final : public replication::ReplicatedState {
   // The table before `table_`, while the owner may still need its last activity report.
   std::unique_ptr<ReplicatedTable> previous_table_;
   Time replacement_time_;
+  std::optional<Time> restore_time_;
   std::vector<std::unique_ptr<ReplicatedTable>> retired_tables_;
   std::unique_ptr<Ownership> ownership_;  // Null unless this replica is the owner.
 };
