@@ -139,6 +139,7 @@ absl::StatusOr<std::unique_ptr<PinnedChunks>> PinnedChunks::Map(
     const os::FileDescriptor map(bpf_obj_get(entry.path().c_str()));
     RETURN_IF_ERROR(os::CheckSystemCall(map.Get(), "cannot open {}", entry.path().native()));
     RETURN_IF_ERROR(MapChunk(memory, layout, *chunk_index, map.Get(), PROT_READ));
+    chunks->chunk_indexes_.push_back(*chunk_index);
   }
   if (!error) return chunks;
   return MakeFailedPrecondition("cannot list {}: {}", pin_directory.native(), error.message());

@@ -83,10 +83,14 @@ class PinnedChunks {
     return {reinterpret_cast<const Entry*>(memory_.data()), memory_.size() / sizeof(Entry)};
   }
 
+  // Of the chunks that exist. All other entries are zeros.
+  const std::vector<uint32_t>& chunk_indexes() const { return chunk_indexes_; }
+
  private:
   explicit PinnedChunks(MutableBytes memory) : memory_(memory) {}
 
   const MutableBytes memory_;
+  std::vector<uint32_t> chunk_indexes_;
 };
 
 }  // namespace shardnat::bpf

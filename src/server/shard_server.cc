@@ -165,10 +165,13 @@ absl::Status ShardServer::StartUsageService() {
   const config::ShardConfig& config = GetConfig();
   // Two processes of one incarnation must not write files of the same name.
   const uint64_t process_id = identity_.incarnation + (uint64_t{identity_.restart_count} << 48);
-  usage_collector_.emplace(GetWorkerCount(), [this](int index, const auto& function) {
-    return RunOnWorker(index,
-                       [&](shard::ShardWorker& core, Time) { function(core.GetVmWriter()); });
-  });
+  usage_collector_.emplace(
+      GetWorkerCount(),
+      [this](int index, const auto& function) {
+        return RunOnWorker(index,
+                           [&](shard::ShardWorker& core, Time) { function(core.GetVmWriter()); });
+      },
+      table_directory_->TakePreviousUsage());
   ASSIGN_OR_RETURN(usage_, usage::UsageService::Start(
                                {config.usage, config.core.id, process_id, config.core.cluster_keys,
                                 [this] { return watched_state_.load(); },
@@ -296,7 +299,7 @@ absl::Status ShardServer::StartCores(const store::ClusterStatePointer& state,
     return MakeError(status.code(), "cannot restore the tables in {}: {}",
                      table_directory_->GetPath().native(), std::string(status.message()));
   }
-  saver_.emplace(fast_path_->tables(), identity_);
+  saver_ = absl::IgnoreLeak(new shard::ShardSaver(fast_path_->tables(), identity_));
   saver_->SaveClusterState(*(saved_state_ = state));
   RETURN_IF_ERROR(table_directory_->ReplacePreviousTables());
   for (const auto& core : cores) core->HandleClusterState(os::ReadClock(), state);

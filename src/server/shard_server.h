@@ -94,9 +94,9 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   std::unique_ptr<flowlog::FlowLog> flow_log_;
   std::unique_ptr<TableDirectory> table_directory_;
   std::unique_ptr<ShardFastPath> fast_path_;
-  std::optional<shard::ShardSaver> saver_;
-  store::ClusterStatePointer saved_state_;         // The last that `saver_` has written.
-  std::optional<RouteWatchdog> watchdog_;          // Only on the BGP fabric.
+  shard::ShardSaver* saver_ = nullptr;      // Never deleted, which would free what it has saved.
+  store::ClusterStatePointer saved_state_;  // The last that `saver_` has written.
+  std::optional<RouteWatchdog> watchdog_;   // Only on the BGP fabric.
   std::unique_ptr<SliceExporter> slice_exporter_;  // Null unless the fabric is BGP.
   std::optional<PrefixHistory> prefix_history_;
   store::ClusterStatePointer recorded_state_;  // The last that `prefix_history_` has seen.

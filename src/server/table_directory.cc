@@ -83,7 +83,17 @@ absl::StatusOr<std::optional<shard::SavedShard>> TableDirectory::ReadPreviousTab
   ASSIGN_OR_RETURN(previous_arrays_.emplace_back(), fastpath::MapPinnedBlocks(path));
   const auto blocks = previous_arrays_.back()->GetEntries<nat::Block>();
   ASSIGN_OR_RETURN(previous_arrays_.emplace_back(), fastpath::MapPinnedSessions(path));
-  return shard::SavedShard::Read(blocks, previous_arrays_.back()->GetEntries<nat::Session>());
+  ASSIGN_OR_RETURN(
+      shard::SavedShard saved,
+      shard::SavedShard::Read(blocks, previous_arrays_.back()->GetEntries<nat::Session>()));
+  // Only now is their format known. The sessions do not depend on them.
+  previous_vms_ = fastpath::MapPinnedVms(path).value_or(nullptr);
+  return saved;
+}
+
+std::vector<fastpath::VmUsage> TableDirectory::TakePreviousUsage() {
+  const std::unique_ptr<bpf::PinnedChunks> vms = std::move(previous_vms_);
+  return vms ? fastpath::ReadPinnedUsage(*vms) : std::vector<fastpath::VmUsage>();
 }
 
 absl::Status TableDirectory::ReplacePreviousTables() {

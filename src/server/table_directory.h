@@ -6,6 +6,7 @@
 
 #include "absl/status/statusor.h"
 #include "bpf/chunked_array.h"
+#include "fastpath/vm_writer.h"
 #include "shard/saved_shard.h"
 
 namespace shardnat::server {
@@ -33,6 +34,10 @@ class TableDirectory {
   // Call it when the new tables are complete, and before any other node learns of a change in them.
   absl::Status ReplacePreviousTables();
 
+  // Returns what the previous process had not yet collected. Call it once its XDP program has been
+  // replaced.
+  std::vector<fastpath::VmUsage> TakePreviousUsage();
+
   // Whether two processes in a row have crashed soon after they read their tables. It also starts a
   // new count, so that the next process tries again.
   bool TakeRepeatedCrash();
@@ -52,6 +57,7 @@ class TableDirectory {
   const std::filesystem::path directory_;
   uint64_t previous_number_ = 0;  // 0 if there are none.
   std::vector<std::unique_ptr<bpf::PinnedChunks>> previous_arrays_;
+  std::unique_ptr<bpf::PinnedChunks> previous_vms_;
 };
 
 }  // namespace shardnat::server

@@ -18,6 +18,7 @@ std::vector<std::pair<usage::VmKey, usage::Counts>> UsageCollector::CollectCount
   }
   std::vector<std::pair<usage::VmKey, usage::Counts>> result;
   const std::lock_guard lock(mutex_);
+  parts.push_back(std::exchange(inherited_usage_, {}));
   for (const std::vector<fastpath::VmUsage>& part : parts) {
     for (const auto& [attachment, traffic] : part) {
       if (traffic.copied_bytes > 0) {

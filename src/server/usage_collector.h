@@ -32,8 +32,12 @@ class UsageCollector {
     std::vector<TenantRate> busiest_tenants;  // Of the last few seconds.
   };
 
-  UsageCollector(int worker_count, WorkerCaller call_worker)
-      : worker_count_(worker_count), call_worker_(std::move(call_worker)) {}
+  // The first CollectCounts() also returns `inherited_usage`, that of the previous process.
+  UsageCollector(int worker_count, WorkerCaller call_worker,
+                 std::vector<fastpath::VmUsage> inherited_usage)
+      : worker_count_(worker_count),
+        call_worker_(std::move(call_worker)),
+        inherited_usage_(std::move(inherited_usage)) {}
 
   // Returns what has been counted since the last call. A stalled worker keeps its counts for the
   // next one.
@@ -46,6 +50,7 @@ class UsageCollector {
   const int worker_count_;
   const WorkerCaller call_worker_;
   mutable std::mutex mutex_;  // Guards the rest.
+  std::vector<fastpath::VmUsage> inherited_usage_;
   Statistics statistics_;
   std::map<TenantId, usage::Counts> recent_counts_;
   Time recent_start_time_ = kNever;

@@ -2,17 +2,19 @@
 
 import concurrent.futures
 import ctypes
+import json
 import mmap
 import os
 import random
 import shutil
 import signal
+import socket
 import struct
 import time
 
 import pytest
 
-from harness.cluster import BINARY, Cluster, run_command
+from harness.cluster import BINARY, SERVER_ADDRESS, Cluster, run_command
 from harness.upgrade import get_table_directory
 from harness.waiting import wait_until
 
@@ -85,6 +87,46 @@ def test_kills_during_commits_snapshots_and_handoffs_reset_no_flow(start_cluster
     traffic.wait_until_established(traffic.flows, timeout_s=30)
     traffic.audit_flows()
     assert_no_slice_was_reset(cluster)
+
+
+def test_all_shards_stop_and_start_without_a_reset(start_cluster, start_traffic):
+    cluster = start_cluster(shards=3, settings={"process.shutdown_timeout": "2s"})
+    traffic = start_traffic(cluster)
+    traffic.open_flows(90)
+    run_on_all(cluster.stop_node, SHARDS)
+    run_on_all(cluster.start_node, SHARDS)
+    cluster.wait_until_healthy()
+    assert not any(count_events(cluster, shard, "tables_discarded") for shard in SHARDS)
+    traffic.open_flows(30)
+    traffic.audit_flows()
+    assert_no_slice_was_reset(cluster)
+
+
+def test_usage_includes_the_packets_of_the_time_without_a_process(start_cluster):
+    cluster = start_cluster(shards=3)
+    client = cluster.create_socket("vm-1-0", socket.SOCK_DGRAM)
+    server = cluster.create_socket("internet", socket.SOCK_DGRAM)
+    server.bind((SERVER_ADDRESS, 7000))
+
+    def send_datagrams(count):
+        for _ in range(count):
+            client.sendto(b"x", server.getsockname())
+            server.sendto(*server.recvfrom(1))
+            client.recv(1)
+
+    send_datagrams(5)
+    time.sleep(1.5)  # A buddy translates only a session that it knows to be committed.
+    kill_nodes(cluster, SHARDS)
+    time.sleep(0.5)  # The routers' copies would not be billed.
+    send_datagrams(200)
+    run_on_all(cluster.start_node, SHARDS)
+
+    def count_packets():
+        result = cluster.run("tenant", "usage", 1, "--json", check=False)
+        return json.loads(result.stdout)["outbound_packets"] if result.returncode == 0 else 0
+
+    wait_until(lambda: count_packets() >= 200, "the usage is complete", timeout_s=15)
+    assert count_packets() <= 205
 
 
 def damage_first_session(directory):

@@ -45,11 +45,11 @@ absl::Status KernelFastPath::PrepareTable(uint32_t entry_count,
     object_->SetEntryCount(kMapName<Entry>, entry_count);
   } else {
     bpf::Object* object = std::is_same_v<Entry, nat::Block> ? nullptr : object_.get();
-    constexpr bool kIsSaved = !std::is_same_v<Entry, VmEntry>;
-    ASSIGN_OR_RETURN(chunked_arrays_[kMapName<Entry>],
-                     bpf::ChunkedArray::Create(object, kMapName<Entry>,
-                                               {sizeof(Entry), entry_count, kChunkSize<Entry>},
-                                               kIsSaved ? pin_directory : std::filesystem::path()));
+
+    ASSIGN_OR_RETURN(
+        chunked_arrays_[kMapName<Entry>],
+        bpf::ChunkedArray::Create(object, kMapName<Entry>,
+                                  {sizeof(Entry), entry_count, kChunkSize<Entry>}, pin_directory));
   }
   return absl::OkStatus();
 }
@@ -123,6 +123,30 @@ absl::StatusOr<std::unique_ptr<bpf::PinnedChunks>> MapPinnedBlocks(
   return bpf::PinnedChunks::Map(
       pin_directory, kMapName<nat::Block>,
       {sizeof(nat::Block), kMaxBlocksPerWorker * (kMaxWorkerCount + 1), kChunkSize<nat::Block>});
+}
+
+absl::StatusOr<std::unique_ptr<bpf::PinnedChunks>> MapPinnedVms(
+    const std::filesystem::path& pin_directory) {
+  return bpf::PinnedChunks::Map(pin_directory, kMapName<VmEntry>,
+                                {sizeof(VmEntry), IndexKey::kMaxEntryIndex, kChunkSize<VmEntry>});
+}
+
+// A change of the layout of `location` or `traffic` needs a new nat::kSavedFormatVersion.
+std::vector<VmUsage> ReadPinnedUsage(const bpf::PinnedChunks& vms) {
+  constexpr size_t kSize = kChunkSize<VmEntry>;
+  std::vector<VmUsage> usage;
+  for (const uint32_t chunk_index : vms.chunk_indexes()) {
+    for (const VmEntry& entry :
+         vms.GetEntries<VmEntry>().subspan(chunk_index * kSize).first(kSize)) {
+      const VmLocation& location = entry.location.GetWritten();
+      if (!location.is_known) continue;
+      for (const TrafficCounters& stripe : entry.traffic) {
+        if ((stripe.outbound_packets | stripe.inbound_packets | stripe.copied_bytes) != 0)
+          usage.push_back({location.attachment, stripe});
+      }
+    }
+  }
+  return usage;
 }
 
 }  // namespace shardnat::fastpath

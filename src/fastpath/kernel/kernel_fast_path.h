@@ -11,6 +11,7 @@
 #include "bpf/worker_queue.h"
 #include "fastpath/kernel/listener.h"
 #include "fastpath/table_set.h"
+#include "fastpath/vm_writer.h"
 
 namespace shardnat::fastpath {
 
@@ -19,7 +20,7 @@ namespace shardnat::fastpath {
 class KernelFastPath {
  public:
   // `config` must be valid. Each worker gets two queues of `queue_byte_count`, a power of two.
-  // The sessions and the blocks are pinned in `pin_directory`, unless that is empty.
+  // The sessions, the blocks and the VMs are pinned in `pin_directory`, unless that is empty.
   static absl::StatusOr<KernelFastPath> Load(const Config& config, const Listener& listener,
                                              uint32_t queue_byte_count, Random& random,
                                              const std::filesystem::path& pin_directory = {});
@@ -54,10 +55,15 @@ class KernelFastPath {
   TableSet tables_;
 };
 
-// These two read what a KernelFastPath with any valid Config has pinned.
+// These three read what a KernelFastPath with any valid Config has pinned.
 absl::StatusOr<std::unique_ptr<bpf::PinnedChunks>> MapPinnedSessions(
     const std::filesystem::path& pin_directory);
 absl::StatusOr<std::unique_ptr<bpf::PinnedChunks>> MapPinnedBlocks(
     const std::filesystem::path& pin_directory);
+
+absl::StatusOr<std::unique_ptr<bpf::PinnedChunks>> MapPinnedVms(
+    const std::filesystem::path& pin_directory);
+// Returns the counts that no worker has taken from the result of MapPinnedVms().
+std::vector<VmUsage> ReadPinnedUsage(const bpf::PinnedChunks& vms);
 
 }  // namespace shardnat::fastpath
