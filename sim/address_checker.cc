@@ -106,7 +106,6 @@ Time AddressChecker::GetSessionStartTime(const Flow& flow) const {
 
 void AddressChecker::CheckAdmission(const Flow& flow) {
   CheckLiveFlow(flow);
-  const Time start_time = GetSessionStartTime(flow);
   const Ipv4Address address = flow.public_endpoint->address;
   const bool is_dedicated = IsDedicated(address);
   if (is_dedicated) ++world_.counters()["dedicated_flows"];
@@ -114,11 +113,13 @@ void AddressChecker::CheckAdmission(const Flow& flow) {
     const std::set<Ipv4Address>& addresses = version.dedicated_addresses;
     return is_dedicated ? addresses.contains(address) : addresses.empty();
   };
-  if (IsAllowed(GetHistory(tenant_histories_, flow.key.tenant), start_time, allows_address) &&
-      IsAllowed(GetHistory(drain_histories_, address), start_time,
-                [](const Version& version) { return !version.is_drained; })) {
-    return;
-  }
+  const auto is_allowed_since = [&](Time start_time) {
+    return IsAllowed(GetHistory(tenant_histories_, flow.key.tenant), start_time, allows_address) &&
+           IsAllowed(GetHistory(drain_histories_, address), start_time,
+                     [](const Version& version) { return !version.is_drained; });
+  };
+  // The second test would suffice, but it searches all flows.
+  if (is_allowed_since(flow.start_time) || is_allowed_since(GetSessionStartTime(flow))) return;
   world_.ReportViolation(fmt::format("wrong address: {} started at {} and got {}", ToString(flow),
                                      FormatTime(flow.start_time), ToString(address)));
 }
