@@ -138,6 +138,8 @@ def test_guest_keeps_its_connections_across_a_migration_and_a_crash(cluster, tmp
 
     start_guest(cluster, tmp_path, "host-1", re.sub("shardnat .*", "", BLOCKS["sh"]),
                 f"-S -incoming unix:{tmp_path}/migration")
+    # The monitor answers only once QEMU has started, and so listens for the migration.
+    assert "inmigrate" in run_monitor_command(tmp_path / "host-1", "info status")
     run_monitor_command(tmp_path / "host-0", f"migrate unix:{tmp_path}/migration")
     wait_until(lambda: "paused (inmigrate)" not in run_monitor_command(tmp_path / "host-1",
                                                                        "info status"),
