@@ -24,6 +24,7 @@ void Cluster::RestartProcess(Node shard) {
   shard::ShardSaver saver(tables, machine.identity);
   saver.SaveClusterState(*store_.GetWatchedState(shard));
   std::vector<std::unique_ptr<NodeCore>> cores;
+  cores.reserve(machine.workers.size());
   for (const auto& worker : machine.workers) cores.push_back(worker->Stop());
   const absl::StatusOr<shard::SavedShard> saved =
       shard::SavedShard::Read(tables.GetTable<nat::Block>(), tables.GetTable<nat::Session>());

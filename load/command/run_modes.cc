@@ -1,5 +1,6 @@
 #include "load/command/run_modes.h"
 
+#include <fmt/ranges.h>
 #include <sys/resource.h>
 
 #include <cstdio>

@@ -1,6 +1,7 @@
 #include "load/deployment/overlay.h"
 
 #include <bpf/bpf.h>
+#include <linux/if_ether.h>
 #include <poll.h>
 
 #include "base/status.h"

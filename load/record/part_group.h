@@ -75,6 +75,7 @@ class PartGroup {
     const auto get_start = [&](size_t part) {
       return rows.begin() + rows.size() * part / GetCount();
     };
+    shares.reserve(GetCount());
     for (size_t part = 0; part < GetCount(); ++part)
       shares.emplace_back(get_start(part), get_start(part + 1));
     const size_t share_size = shares[GetIndex()].size();

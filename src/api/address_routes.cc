@@ -107,22 +107,25 @@ absl::StatusOr<Reply> HandlePutAddress(const Call& call) {
   });
 }
 
+Schema MakeAddressSchema(const Field& address, const Field& kind) {
+  constexpr Presence kOptional = Presence::kOptional;
+  return {"Address",
+          {address,
+           kind,
+           MakeTenantField("tenant", "The tenant that has or is releasing it.", kOptional),
+           {"state", Type::kString, "adding, free, active, draining, drained or releasing."},
+           {"slice", Type::kString, "The first prefix of its slice."},
+           {"owner", Type::kString, "The shard that translates it."},
+           {"buddy", Type::kString, "The shard that would take over.", kOptional}}};
+}
+
 }  // namespace
 
 std::vector<Route> ListAddressRoutes() {
-  constexpr Presence kOptional = Presence::kOptional;
   const Field address = {"address", Type::kString, "A public IPv4 address."};
   const Field tenant = MakeTenantField("tenant", "The tenant's number.");
   const Field kind = {"kind", Type::kString, "dedicated or shared."};
-  static const Schema kAddress = {
-      "Address",
-      {address,
-       kind,
-       MakeTenantField("tenant", "The tenant that has or is releasing it.", kOptional),
-       {"state", Type::kString, "adding, free, active, draining, drained or releasing."},
-       {"slice", Type::kString, "The first prefix of its slice."},
-       {"owner", Type::kString, "The shard that translates it."},
-       {"buddy", Type::kString, "The shard that would take over.", kOptional}}};
+  static const Schema kAddress = MakeAddressSchema(address, kind);
   static const Schema kPage = MakePageSchema("addresses", kAddress);
   static const Schema kChange = {
       "AddressChange",

@@ -83,6 +83,38 @@ absl::StatusOr<Reply> HandleWhois(const Schema& binding_schema, const Call& call
   return MakeError(absl::StatusCode::kUnavailable, "{}", fmt::join(reasons, "; "));
 }
 
+Schema MakeEndedSessionSchema(const Field& public_endpoint) {
+  constexpr Presence kOptional = Presence::kOptional;
+  return {"EndedSession",
+          {MakeTenantField("tenant", "The tenant's number."),
+           {"vm", Type::kInteger, "The VM's number."},
+           {"protocol", Type::kString, "tcp, udp or icmp."},
+           {"inside", Type::kString, "The VM's ADDRESS:PORT."},
+           {"remote", Type::kString, "The server's ADDRESS:PORT, if it was logged.", kOptional},
+           public_endpoint,
+           {"start_time", Type::kString, "RFC 3339."},
+           {"end_time", Type::kString, "RFC 3339."},
+           {"end_reason", Type::kString,
+            "closed, idle_timeout, vm_unreachable, vm_detached, deleted, abandoned or unknown."}}};
+}
+
+Schema MakeBindingSchema(const Field& subject) {
+  constexpr Presence kOptional = Presence::kOptional;
+  return {
+      "Binding",
+      {subject,
+       {"result", Type::kString,
+        "bound, released for an address, or unbound with the other fields null."},
+       MakeTenantField("tenant", "The tenant's number.", kOptional),
+       {"vm", Type::kInteger, "The VM's number.", kOptional},
+       {"protocol", Type::kString, "tcp, udp or icmp.", kOptional},
+       {"inside_address", Type::kString, "The VM's address.", kOptional},
+       {"inside_port", Type::kInteger, "The VM's port.", kOptional},
+       {"remote", Type::kString, "The server's ADDRESS:PORT, if it is known.", kOptional},
+       {"start_time", Type::kString, "RFC 3339.", kOptional},
+       {"end_time", Type::kString, "RFC 3339, if the session is known to have ended.", kOptional}}};
+}
+
 }  // namespace
 
 std::vector<Route> ListSessionRoutes() {
@@ -102,18 +134,7 @@ std::vector<Route> ListSessionRoutes() {
   static const Schema kPage = MakePageSchema("sessions", kSession);
   const Field subject = {"public", Type::kString,
                          "The public ADDRESS:PORT, or a dedicated ADDRESS."};
-  static const Schema kEndedSession = {
-      "EndedSession",
-      {MakeTenantField("tenant", "The tenant's number."),
-       {"vm", Type::kInteger, "The VM's number."},
-       {"protocol", Type::kString, "tcp, udp or icmp."},
-       {"inside", Type::kString, "The VM's ADDRESS:PORT."},
-       {"remote", Type::kString, "The server's ADDRESS:PORT, if it was logged.", kOptional},
-       public_endpoint,
-       {"start_time", Type::kString, "RFC 3339."},
-       {"end_time", Type::kString, "RFC 3339."},
-       {"end_reason", Type::kString,
-        "closed, idle_timeout, vm_unreachable, vm_detached, deleted, abandoned or unknown."}}};
+  static const Schema kEndedSession = MakeEndedSessionSchema(public_endpoint);
   static const Schema kHistoryPage = MakePageSchema("sessions", kEndedSession);
   static const Schema kDeletion = {
       "SessionDeletion",
@@ -124,19 +145,7 @@ std::vector<Route> ListSessionRoutes() {
                                 kOptional};
   const Field remote_port = {"remote_port", Type::kInteger, "Only to this port.", kOptional, 1,
                              UINT16_MAX};
-  static const Schema kBinding = {
-      "Binding",
-      {subject,
-       {"result", Type::kString,
-        "bound, released for an address, or unbound with the other fields null."},
-       MakeTenantField("tenant", "The tenant's number.", kOptional),
-       {"vm", Type::kInteger, "The VM's number.", kOptional},
-       {"protocol", Type::kString, "tcp, udp or icmp.", kOptional},
-       {"inside_address", Type::kString, "The VM's address.", kOptional},
-       {"inside_port", Type::kInteger, "The VM's port.", kOptional},
-       {"remote", Type::kString, "The server's ADDRESS:PORT, if it is known.", kOptional},
-       {"start_time", Type::kString, "RFC 3339.", kOptional},
-       {"end_time", Type::kString, "RFC 3339, if the session is known to have ended.", kOptional}}};
+  static const Schema kBinding = MakeBindingSchema(subject);
   return {
       {.method = "GET",
        .path = "/v1/sessions",

@@ -20,7 +20,7 @@ absl::Status CreateNodeDirectory(const std::filesystem::path& node_directory) {
 absl::StatusOr<std::filesystem::path> OpenPinDirectory(const std::filesystem::path& node_directory,
                                                        const std::string& layout) {
   RETURN_IF_ERROR(CreateNodeDirectory(node_directory));
-  const std::filesystem::path directory = node_directory / layout;
+  std::filesystem::path directory = node_directory / layout;
   RETURN_IF_ERROR(os::CreateDirectories(directory));
   std::error_code error;
   for (const auto& entry : std::filesystem::directory_iterator(node_directory, error)) {
