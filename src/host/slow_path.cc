@@ -40,7 +40,7 @@ void SlowPath::ForwardSegment(Time now, Duration age, const AttachedVm& vm, Byte
   PacketState state{.now_ns = ToNanoseconds(now),
                     .vm_slot = vm.slot,
                     .segment_count = static_cast<uint32_t>((packet.bytes.size() + mtu - 1) / mtu)};
-  const PacketContext context{tables_, tables_.host(), tables_.counters(), state};
+  const PacketContext<HostTables> context{tables_, tables_.host(), tables_.counters(), state};
   if (packet.GetSourceAddress() != vm.token.inside_address) {
     return context.Drop(HostDrop::kSpoofedSource);
   }

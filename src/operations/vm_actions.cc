@@ -233,7 +233,7 @@ absl::Status MoveVm(OperatorClient& client, VmRecorder& recorder, const Attached
   // The shards refuse the old attachment from now on, and `vm refresh` removes it if this fails.
   const bool may_remain_on_source = token.host != old_attachment.host && !transfer.RemoveSource();
   // The first access to etcd, so that the VM does not wait for it.
-  const absl::Status transfer_status = transfer.Finish(recorder);
+  absl::Status transfer_status = transfer.Finish(recorder);
   const bool is_retained =
       may_remain_on_source || MayHaveUnsavedRemoval(client, {ToString(old_attachment.host)});
   RETURN_IF_ERROR(CommitReplacement(client, recorder, token, old_attachment, is_retained));
