@@ -60,6 +60,7 @@ std::optional<Fault> FaultInjector::CrashNode() {
     cluster_.ResumeNode(node);
     return std::nullopt;
   }
+  if (node.kind == Node::Kind::kHost && DrawBool(random_, 0.5)) return StopAndIsolateHost(node);
   StopNode(node);
   Fault fault = DescribeNodeFailure(node, [this, node] { cluster_.StartNode(node); });
   if (node.kind == Node::Kind::kShard) fault.crashed_shard = node;
@@ -124,10 +125,21 @@ std::optional<Fault> FaultInjector::PauseShardsRepeatedly() {
 }
 
 void FaultInjector::StopNode(Node node) {
-  // The loss of a host's machine would end its VMs.
-  if (DrawBool(random_, 0.5) && node.kind != Node::Kind::kHost) return cluster_.CrashNode(node);
+  if (node.kind != Node::Kind::kHost && DrawBool(random_, 0.5)) return cluster_.CrashNode(node);
   ++simulation_.counters()["killed_processes"];
   cluster_.KillProcess(node);
+}
+
+// To the other nodes this equals the loss of the machine. A real loss would end the host's VMs, so
+// no checker could follow their flows after the restart.
+Fault FaultInjector::StopAndIsolateHost(Node host) {
+  ++simulation_.counters()["isolated_hosts"];
+  cluster_.KillProcess(host);
+  const Network::RuleId cut = network_.DropMessages({.from = {host}, .both_ways = true});
+  return Fault{[this, host, cut] {
+    network_.RemoveRule(cut);
+    cluster_.StartNode(host);
+  }};
 }
 
 Fault FaultInjector::DescribeNodeFailure(Node node, std::function<void()> undo) const {

@@ -52,8 +52,9 @@ class FaultInjector {
   std::optional<Fault> DeposeUnawareOwner();
   std::optional<Fault> HoldFrames();
 
-  // The loss of the machine or of the process alone.
+  // The loss of the process alone or, except for a host, of the machine.
   void StopNode(Node node);
+  Fault StopAndIsolateHost(Node host);
   Fault DescribeNodeFailure(Node node, std::function<void()> undo) const;
   std::function<void()> MakeRuleRemoval(Network::RuleId rule);
   Selector DrawDirection(std::vector<Node> first, std::vector<Node> second);

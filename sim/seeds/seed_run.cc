@@ -350,6 +350,7 @@ CounterMap SelectRarePaths(const CounterMap& counters, uint64_t first_seed) {
                                     "sim.failures_after_store_cut",
                                     "sim.lasting_link_cuts",
                                     "sim.killed_processes",
+                                    "sim.isolated_hosts",
                                     "sim.packets_lost_at_failures",
                                     "router.frames_replayed",
                                     "router.next_hop_failures",
