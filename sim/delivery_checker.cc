@@ -47,15 +47,21 @@ void DeliveryChecker::CheckRefusalsPerFlow(std::span<const packet::FlowKey> refu
 
 void DeliveryChecker::CheckDeliveries() {
   uint64_t& checked_count = world_.counters()["required_deliveries"];
+  uint64_t& late_count = world_.counters()["packets_delayed_at_failures"];
   for (const SentPacket& packet : traffic_.packets()) {
     const Time deadline = packet.send_time + max_delay_;
     if (deadline > world_.now()) return;
     const bool has_session = deadline < packet.flow_end_time;
     if (!has_session && !packet.can_open_session) continue;
-    // A stranded original arrives late if its paused node resumes, and otherwise never.
-    if (packet.flow->is_lost || packet.needs_retry || IsExcused(packet, !has_session)) continue;
+    if (packet.flow->is_lost || packet.IsLostAtFailure() || IsExcused(packet, !has_session))
+      continue;
     ++checked_count;
     if (packet.delivery_time <= deadline) continue;
+    // A stranded original arrives late if its paused node resumes, and otherwise never.
+    if (packet.needs_retry) {
+      ++late_count;
+      continue;
+    }
     world_.ReportViolation(fmt::format(
         "{} {} of {}, sent at {}, {}", has_session ? "P1: packet" : "P6: first packet", packet.id,
         ToString(*packet.flow), FormatTime(packet.send_time),
