@@ -152,16 +152,18 @@ Network::RuleId HoldSynOfAResetConnection(OwnershipScenario& sim) {
 }
 
 // The network holds that SYN until `delay` after the reset.
-size_t CountSessionsAfterLateSyn(Duration delay, bool has_crash) {
+size_t CountSessionsAfterLateSyn(Duration delay, bool has_crash, bool has_earlier_session) {
   Options options;
   options.shard.slice.nat.timeouts.tcp_closed = 300ms;
   OwnershipScenario sim(options);
-  // The buddy's last reading of the host's clock comes with this first session of the VM.
-  Selector hellos_to_buddy = SelectMessages(tunnel::MessageType::kHello);
-  hellos_to_buddy.to = {kShardB};
-  sim.network().DropMessages(hellos_to_buddy);
-  sim.ConnectFlow(sim.MakeFlowSpec());
-  sim.RunFor(200ms);
+  if (has_earlier_session) {
+    // The buddy's last reading of the host's clock comes with this first session of the VM.
+    Selector hellos_to_buddy = SelectMessages(tunnel::MessageType::kHello);
+    hellos_to_buddy.to = {kShardB};
+    sim.network().DropMessages(hellos_to_buddy);
+    sim.ConnectFlow(sim.MakeFlowSpec());
+    sim.RunFor(200ms);
+  }
   const auto rule = HoldSynOfAResetConnection(sim);
   sim.RunFor(delay - 100ms);
   // No message of the VM tells the next owner that the SYN is old.
@@ -172,13 +174,16 @@ size_t CountSessionsAfterLateSyn(Duration delay, bool has_crash) {
   sim.RunFor(10ms);
   sim.network().RemoveRule(messages);
   sim.RunFor(2 * nat::IdleTimeouts().tcp_opening);
-  return CountAllSessions(sim) - 1;
+  return CountAllSessions(sim) - (has_earlier_session ? 1 : 0);
 }
 
 TEST(CloseNoticeTest, SynThatArrivesAfterItsNoticeLeavesNoSession) {
-  EXPECT_EQ(CountSessionsAfterLateSyn(800ms, /*has_crash=*/true), 0);
-  EXPECT_EQ(CountSessionsAfterLateSyn(1500ms, /*has_crash=*/false), 0);
-  EXPECT_EQ(CountSessionsAfterLateSyn(1500ms, /*has_crash=*/true), 0);
+  for (const bool has_earlier_session : {false, true}) {
+    SCOPED_TRACE(has_earlier_session);
+    EXPECT_EQ(CountSessionsAfterLateSyn(800ms, /*has_crash=*/true, has_earlier_session), 0);
+    EXPECT_EQ(CountSessionsAfterLateSyn(1500ms, /*has_crash=*/false, has_earlier_session), 0);
+    EXPECT_EQ(CountSessionsAfterLateSyn(1500ms, /*has_crash=*/true, has_earlier_session), 0);
+  }
 }
 
 TEST(CloseNoticeTest, SynThatArrivesAfterItsNoticeLeavesNoSessionOnARestartedOwner) {

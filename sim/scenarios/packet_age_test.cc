@@ -50,12 +50,16 @@ TEST(PacketAgeTest, PauseOfABuddyThatHoldsAPacketMakesFewCopies) {
 // The owner's last heartbeat reaches the second router late, so the buddy gets the first router's
 // copy before it expects a takeover.
 TEST(PacketAgeTest, CrashThatNodesDetectAtDifferentTimesLosesNoCopy) {
-  for (const bool is_buddy_late : {false, true}) {
+  for (const auto& [is_buddy_late, has_reply] :
+       {std::pair{false, false}, {false, true}, {true, false}, {true, true}}) {
+    SCOPED_TRACE(has_reply ? "with a reply" : "without a reply");
     OwnershipScenario sim;
     for (int count = 0; count < 16; ++count) {
       const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec(packet::Protocol::kUdp, count % 2));
-      sim.traffic().SendPacket(flow, Side::kServer);  // A new flow needs a reply for its copies.
+      if (has_reply) sim.traffic().SendPacket(flow, Side::kServer);
     }
+    // With the 120 ms below, the flows are 1 s old: the manual's limit for a flow without a reply.
+    if (!has_reply) sim.RunFor(880ms);
     std::vector late_nodes{Node::Router(1)};
     if (is_buddy_late) late_nodes.push_back(kShardB);
     for (int step = 0; step < 8; ++step) {

@@ -53,6 +53,7 @@ TEST(WaitingPacketReplayTest, PacketThatWaitedForTheOwnershipIsReplayed) {
   // The cut may have caused a copy of the old flow's SYN.
   const uint64_t earlier_count =
       sim.cluster().GetCounter(kAllShards, "shard.dropped.unusable_copy");
+  ASSERT_LE(earlier_count, 1);
   sim.cluster().KillProcess(kShardB);
   sim.RunFor(1s);
   EXPECT_EQ(sim.cluster().GetCounter(kAllShards, "shard.dropped.unusable_copy"), earlier_count + 1);
