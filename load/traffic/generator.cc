@@ -166,7 +166,9 @@ void Generator::OpenFlow(Micros now, const FlowArrival& arrival) {
 bool Generator::AnswerKeepalive(uint32_t vm, const PacketFields& keepalive) {
   const Flow* flow = context_.GetFlows().FindFlow(
       InsideTuple{vm, /*is_udp=*/false, keepalive.source, keepalive.destination.port});
-  if (flow == nullptr) return false;
+  if (flow == nullptr || keepalive.destination.address != config_.population.vms[vm].address) {
+    return false;
+  }
   PacketFields answer{.source = keepalive.destination,
                       .destination = keepalive.source,
                       .sequence = keepalive.acknowledgment,

@@ -95,6 +95,46 @@ TEST(GeneratorTest, ProbeAcknowledgesAMissingSegmentOnlyOnceItCannotArrive) {
   EXPECT_NEAR(ToSeconds(ack_time - drop_time), 1.1, 0.1);
 }
 
+// Keeps the last packet that a VM has sent, and delivers none.
+struct VmPacketCapture final : PacketOutput {
+  bool IsHostRunning(uint32_t) const override { return true; }
+  void SendFromVm(uint32_t vm, Bytes packet) override {
+    last_vm = vm;
+    last_fields = DecodePacket(packet).fields;
+  }
+  void SendFromServer(Bytes) override {}
+  void ForwardArrival(const ServerArrival&) override {}
+
+  uint32_t last_vm = kNoVm;
+  PacketFields last_fields;
+};
+
+TEST(GeneratorTest, BareAckIsMisdeliveredUnlessAFlowOfTheVmHasItsEndpoints) {
+  Workload workload = CreateSmallWorkload();
+  workload.flow_classes.clear();
+  const Population population = CreatePopulation(workload, /*seed=*/1);
+  const Internet internet = CreateInternet(workload, /*seed=*/1, 0, 1).value();
+  const auto count_misdeliveries = [&](uint32_t address_offset, uint16_t port_offset) {
+    VmPacketCapture output;
+    Generator generator(
+        {workload, population, internet, 1, 0, DivideHosts(population, std::array{1}).front(), {}},
+        output);
+    Micros now = 0s;
+    for (; output.last_vm == kNoVm; now += 1ms) generator.RunTimers(now);
+    PacketFields ack{.source = output.last_fields.destination,
+                     .destination = output.last_fields.source,
+                     .tcp_flags = kTcpAck};
+    ack.destination.address.value += address_offset;
+    ack.destination.port += port_offset;
+    PacketBuffer buffer;
+    generator.ReceiveAtVm(now, output.last_vm, EncodeUntaggedSegment(ack, buffer));
+    return generator.FinishRecord().defect_counts[static_cast<size_t>(PacketDefect::kMisdelivered)];
+  };
+  EXPECT_EQ(count_misdeliveries(/*address_offset=*/0, /*port_offset=*/0), 0);
+  EXPECT_EQ(count_misdeliveries(/*address_offset=*/0, /*port_offset=*/1000), 1);
+  EXPECT_EQ(count_misdeliveries(/*address_offset=*/1, /*port_offset=*/0), 1);
+}
+
 TEST(GeneratorTest, ConnectFailsAfterFourSyns) {
   const FlowTrace trace = TraceFlow(kFetch, {0, 1, 2, 3});
   EXPECT_THAT(trace.times, testing::ElementsAre(0s, 1s, 3s, 7s));
