@@ -52,8 +52,18 @@ A shard that no record names starts as a new incarnation. So the usual restart, 
 Starting empty would be wrong: if a bad build crashes every shard, all would register anew, and the slices would reset. The process instead stays out of the
 cluster, like a paused one, until no record names it. Only fatal signals count, so SIGKILL from an operator or a test does not.
 
+## Bugs that the first version had
+
+| Found by | Bug |
+|---|---|
+| Restart seeds | A restored, ended session got the deadline 0, which meant no timer, and kept its port. I first blamed the checker's limit. |
+| Seed 3000000045 | Each process repeats the table ids, so the owner missed a buddy's second restart, and expired a session whose packets only the buddy had seen. |
+| A review | A destructor freed the saved cluster state, so SIGTERM lost the tables that SIGKILL kept. Every test had used SIGKILL. |
+| A review | The VM table was not pinned, so usage lacked what XDP had counted meanwhile. |
+
 ## Limits
 
 - Ticks and flags other than `has_ended` have no checksum. The restart treats them as uncertain, as a takeover does.
 - Rate buckets lose their state at a rewrite of the records, which grants at most one burst.
+- A restarted owner takes the first shard whose link comes up as a planned buddy, and then returns to its own: two extra snapshots.
 - An owner that restarts with an unanswered proposal needs etcd.
