@@ -95,7 +95,7 @@ def throttle_router(injector: Injector) -> None:
 def fail_host(injector: Injector) -> None:
     host = injector.random.randrange(HOST_COUNT)
     with (injector.record_action("host_outage", f"host-{host}", Effect.OUTAGE, host),
-          injector.fail_node(f"host-{host}", Effect.NONE, ["kill", "pause", "stop"])):
+          injector.fail_node(f"host-{host}", Effect.NONE, ["crash", "pause", "stop"])):
         injector.sleep_randomly(MAX_FAILURE_S)
 
 

@@ -54,8 +54,19 @@ class Injector:
                   verbs: Sequence[str] = ("crash", "kill", "pause")) -> Iterator[None]:
         """Keeps `node` down for the `with` block, by one of `verbs`."""
         verb = self.random.choice(verbs)
-        self.control_node(verb, node, effect)
-        yield
+        if verb == "crash" and node.startswith("host-"):
+            # The loss of the machine would end its VMs too. The audit's VMs go on, so their host
+            # keeps its tables, and loses only its agent and its links.
+            peers = [peer["name"] for peer in self.cluster.run_json("cluster", "list")["nodes"]
+                     if peer["name"] != node]
+            with self.record_action(verb, node, effect):
+                self.cluster.partition_nodes([node], peers)
+                self.cluster.run("cluster", "kill", node)
+            yield
+            self.cluster.heal_partitions()
+        else:
+            self.control_node(verb, node, effect)
+            yield
         if verb == "pause":
             self.control_node("resume", node, effect)
         else:
