@@ -81,6 +81,7 @@ TEST_F(HostMonitorTest, OneOfTwentyThousandHostsIsRelayedWithinOneSecond) {
 
 TEST_F(HostMonitorTest, TwentyThousandBusyHostsGetTenThousandProbesASecond) {
   std::vector<tunnel::AttachmentId> attachments;
+  attachments.reserve(20'000);
   for (uint32_t host = 0; host < 20'000; ++host) attachments.push_back(MakeAttachment(host));
   RunFor(3s, attachments);
   probe_count_ = 0;

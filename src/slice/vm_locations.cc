@@ -60,7 +60,7 @@ std::unique_ptr<replication::SnapshotReader> StartVmLocationSnapshot(const Slice
   // A comparison sort of 40,000 VMs would stall the worker for milliseconds.
   boost::sort::spreadsort::integer_sort(
       vms.begin(), vms.end(), [](VmId vm, unsigned shift) { return ToNumber(vm) >> shift; });
-  vms.erase(std::ranges::unique(vms).begin(), vms.end());
+  vms.erase(std::unique(vms.begin(), vms.end()), vms.end());
   return std::make_unique<VmLocationReader>(worker, std::move(vms));
 }
 

@@ -83,8 +83,8 @@ absl::Status Replicator::PushFile(Time now, const FileName& name, const FileCont
   std::erase(peers, shard_);
   std::erase_if(push_failure_times_,
                 [&](const auto& entry) { return now >= entry.second + kPushFailurePenalty; });
-  std::ranges::stable_partition(peers,
-                                [&](ShardId peer) { return !push_failure_times_.contains(peer); });
+  std::stable_partition(peers.begin(), peers.end(),
+                        [&](ShardId peer) { return !push_failure_times_.contains(peer); });
   peers.resize(std::min(peers.size(), kMaxPushAttemptCount));
   json request = EncodeFile(name, content);
   request["operation"] = "push";
