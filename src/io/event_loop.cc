@@ -142,7 +142,7 @@ InputState EventLoop::ReadSocket(NodeCore& core, const UdpSocket& socket, Socket
 void EventLoop::ReadInput(int descriptor) {
   if (descriptor == timer_.Get()) return;
   if (descriptor == mailbox_.GetDescriptor()) {
-    mailbox_.RunTask();
+    mailbox_.RunTasks();
     for (CoreState& state : cores_) state.poll_time = Time();
     return;
   }

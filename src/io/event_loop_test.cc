@@ -136,6 +136,16 @@ TEST_F(EventLoopTest, CallThatTimedOutNeverRuns) {
   EXPECT_EQ(calls, (std::vector{2, 3}));
 }
 
+TEST_F(EventLoopTest, ShortTasksShareAnIteration) {
+  constexpr int kTaskCount = 1000;
+  int run_count = 0;
+  for (int index = 0; index < kTaskCount; ++index) {
+    loop_->GetMailbox().PostWithoutLimit([&](Time) { ++run_count; });
+  }
+  for (int index = 0; index < kTaskCount / 10; ++index) loop_->RunIteration(Time());
+  EXPECT_EQ(run_count, kTaskCount);
+}
+
 TEST_F(EventLoopTest, MailboxIsBounded) {
   for (size_t index = 0; index < Mailbox::kMaxTaskCount; ++index) {
     ASSERT_TRUE(loop_->GetMailbox().Post([](Time) {}).ok());

@@ -53,21 +53,30 @@ absl::Status Mailbox::Call(const Task& task, Duration timeout) {
 
 void Mailbox::WakeReader() { eventfd_write(event_descriptor_.Get(), 1); }
 
-void Mailbox::RunTask() {
+void Mailbox::RunTasks() {
+  constexpr Duration kMaxRunTime = 500us;
+  const Time end_time = os::ReadClock() + kMaxRunTime;
+  while (RunOldestTask() && os::ReadClock() < end_time) continue;
+}
+
+bool Mailbox::RunOldestTask() {
   Task task;
+  bool has_more_tasks = false;
   {
     // A preempted thread that holds the mutex must not delay the loop's heartbeats.
     const std::unique_lock lock(mutex_, std::try_to_lock);
-    if (!lock.owns_lock()) return;
+    if (!lock.owns_lock()) return false;
     if (tasks_.size() <= 1) {
       eventfd_t wake_count = 0;
       eventfd_read(event_descriptor_.Get(), &wake_count);
     }
-    if (tasks_.empty()) return;
+    if (tasks_.empty()) return false;
     task = std::move(tasks_.front());
     tasks_.pop_front();
+    has_more_tasks = !tasks_.empty();
   }
   task(os::ReadClock());
+  return has_more_tasks;
 }
 
 }  // namespace shardnat::io

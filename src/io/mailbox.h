@@ -36,10 +36,14 @@ class Mailbox {
   int GetDescriptor() const { return event_descriptor_.Get(); }
   // Makes the descriptor readable. Thread-safe.
   void WakeReader();
-  // Runs the oldest task, if there is one.
-  void RunTask();
+  // Runs the oldest tasks, and starts no further one after a short time. An iteration of a
+  // saturated loop is long, so one task for each would not keep up with the store's results.
+  void RunTasks();
 
  private:
+  // Returns whether more tasks were waiting.
+  bool RunOldestTask();
+
   os::FileDescriptor event_descriptor_;
   std::mutex mutex_;
   std::deque<Task> tasks_;
