@@ -137,6 +137,7 @@ Time Worker::PollCore(Time now, InputState input_state) {
   const Time next_poll_time = core_->Poll(now, input_state);
   for (io::TunDevice* device : devices_) device->FlushPackets();
   for (const Output& output : outputs_) output.flush();
+  last_poll_end_time_ = os::ReadClock();
   return next_poll_time;
 }
 

@@ -65,9 +65,13 @@ class Worker final : private NodeCore, private DatagramSender {
 
   // Bounds the time for which input keeps the core from its heartbeats, however slow the CPU is.
   void SetMaxPollInterval(Duration interval) { max_poll_interval_ = interval; }
-  // For a reader, between two inputs. Polls the core if that interval has passed.
+  // For a reader, between two inputs. Polls the core if that interval has passed, and input has
+  // had a third of it since a long poll.
   void PollIfOverdue(Time now) {
-    if (now - last_poll_time_ >= max_poll_interval_) PollCore(now, InputState::kBacklogged);
+    if (now - last_poll_time_ >= max_poll_interval_ &&
+        now - last_poll_end_time_ >= max_poll_interval_ / 3) {
+      PollCore(now, InputState::kBacklogged);
+    }
   }
   Time GetLastPollTime() const { return last_poll_time_; }
 
@@ -93,6 +97,7 @@ class Worker final : private NodeCore, private DatagramSender {
   NodeCore* core_ = nullptr;
   Duration max_poll_interval_ = Duration::max();
   Time last_poll_time_{};
+  Time last_poll_end_time_{};
   std::vector<io::TunDevice*> devices_;
   std::vector<DatagramInput> datagram_inputs_;
   LastReader read_last_input_;
