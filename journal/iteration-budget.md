@@ -44,3 +44,17 @@ With default timeouts:
 | Admitted after the recovery, of the survivors' share | 107% | 96% | 98% |
 | First packets that quiet tenants lost outside the fault | 0 | 0 | 0 |
 | Owner changes | 4 | 4 | 4 |
+
+## The margin
+
+After [the batch loop](batch-loop.md) the test failed in three of four runs on a busy machine. To find what gives way first, single runs had 2.7% of a CPU,
+of which polls took about half.
+
+| Change, cumulative | Stopped-worker reports | Result at 2.7% |
+|---|---|---|
+| None | 130 | Admission fell to 0, and flows broke |
+| XDP's heartbeat at the start of a poll; a poll after 24 ms, also before first packets; flushes of 16 frames; replayed notices dropped | 1 | The swap took 3.5 s and leases expired, so flows still broke |
+| Several mailbox tasks in an iteration | Not counted | The swap took 0.3 s and no flow broke. One more slice moved, and refusals never ended |
+| Input gets 8 ms after a long poll | 9 | No flow broke and no healthy slice moved. Recovery took 13 s, and quiet tenants lost first packets |
+
+So 2.7% is still beyond what meets every limit. At 4%, three runs then admitted 98 to 127% of the measured capacity, and recovered in 2.6 to 3.0 s.
