@@ -82,7 +82,8 @@ def test_larger_running_cluster_is_reported_and_gets_a_new_shard(start_cluster, 
 def test_loss_of_both_replicas_on_a_running_cluster_fails_the_run(start_cluster, tmp_path):
     cluster = start_cluster(shards=3)
     workload = write_workload(tmp_path / "double.toml", "".join(
-        f"[[events]]\nat_s = 1\naction = 'crash'\ntarget = '{target}'\nrestart_after_s = 1\n"
+        f"[[events]]\nat_s = 1\naction = 'crash'\ntarget = '{target}'\nsilent = true\n"
+        "restart_after_s = 1\n"
         for target in ("shard:0", "buddy_of:shard:0")))
     result = cluster.run("load", workload, "--tier=brief", "--override=phases.measure_s=6",
                          "--json", cwd=tmp_path, check=False)
