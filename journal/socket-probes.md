@@ -46,6 +46,12 @@ The first version consumed the VM's next pure ACK however late it came. A scenar
 It also let the VM's RST close, on the argument that the server's next segment would get the same answer. A churn of 1,006,448 connections disproved that: a container's
 conntrack rejected a probe after a reused tuple's handshake, and accepted the container's own data 15 s later. With default timeouts the probe would have ended that connection.
 
+Two tests then failed now and then on a busy machine. Neither failed in 44 runs after these fixes:
+
+- With `tcp_closed` of 1 s, two probes were 0.4 s apart, and Linux answers one in 500 ms. So the server was probed too, in 5 of 40 runs. An answered probe now delays the next.
+- After a lost SYN-ACK, both ends' timers fire together, and the VM's ACK can apparently overtake its retransmitted SYN. That SYN has no Fast Open data, so the host forgot
+  the data's size and never saw the SYN accepted. The session outlasted its close by over 18 s in 10 of 24 runs. The size is now kept.
+
 ## Churn
 
 A model tester's workload, on four VMs: plain, lossy, masquerading, and behind a stateful firewall. Leftovers are counted 4 to 5 minutes after the last close.

@@ -441,6 +441,17 @@ TEST_F(CloseRuleTest, FastOpenClosesAfterItsSynWasRetransmittedWithoutData) {
   EXPECT_EQ(GetPhase(), kClosed);
 }
 
+TEST_F(CloseRuleTest, FastOpenClosesAfterTheHandshakesAckHasOvertakenARetransmittedSyn) {
+  SendFromVm(tcp::kSyn, 99, 0, "request");
+  SendToVm(kSynAck, 499, 107);
+  SendFromVm(tcp::kAck, 107, 500);
+  SendFromVm(tcp::kSyn, 99, 0);
+  SendToVm(tcp::kAck, 500, 107, "response");
+  SendFromVm(tcp::kAck, 107, 508);
+  SendToVm(tcp::kRst, 508, 0);
+  EXPECT_EQ(GetPhase(), kClosed);
+}
+
 TEST_F(CloseRuleTest, SegmentThatCrossesAResetOverrulesItOnlyByAcknowledgingLaterData) {
   SendFromVm(tcp::kAck, 100, 500);
   SendToVm(tcp::kRst, 500, 0);

@@ -29,6 +29,8 @@ constexpr Duration kEntryExtension = 60s;
 constexpr uint8_t kConfirmingProbeCount = 2;
 constexpr Duration kMaxProbeDelay = 2500ms;
 constexpr uint8_t kMaxProbeCount = 24;
+// Linux answers one keepalive in 500 ms (net.ipv4.tcp_invalid_ratelimit).
+constexpr Duration kMinAnswerInterval = 500ms + 2 * kTick;
 constexpr Duration kMaxSynCookieAge = 128s;
 // No packet marks an entry that has come to need a probe, so each is checked at this multiple of
 // the probe delay.
@@ -172,8 +174,10 @@ Time FlowScanner::CheckProbe(Time now, FlowSnapshot& entry, const tunnel::FlowTi
       return kNever;
     }
     const Duration interval = delay * (int64_t{1} << probes.count);
+    const bool was_answered = probes.count > 0 && !probes.awaits_vm;
     // A late probe leaves time for its answer.
-    return std::max(packet_time + 2 * interval - delay, ToTime(probes.last_time) + interval / 2);
+    const Duration gap = std::max(interval / 2, was_answered ? kMinAnswerInterval : 0s);
+    return std::max(packet_time + 2 * interval - delay, ToTime(probes.last_time) + gap);
   };
   if (now >= get_probe_time()) {
     // Only the remote endpoint can tell if the VM is silent. Its probes refresh the session.

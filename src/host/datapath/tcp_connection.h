@@ -64,9 +64,12 @@ class TcpConnection {
       return SynKind::kRetransmission;
     }
     if (IsClosed() || !has_vm_acked_) *this = {};
+    // The handshake's ACK can overtake a retransmission on another CPU.
+    if (!has_syn_ || syn.sequence != syn_sequence_) syn_data_size_ = 0;
+    const auto data_size = static_cast<uint16_t>(syn.sequence_end - syn.sequence - 1);
+    if (data_size > syn_data_size_) syn_data_size_ = data_size;
     has_syn_ = is_syn_pending_ = true;
     syn_sequence_ = syn.sequence;
-    syn_data_size_ = static_cast<uint16_t>(syn.sequence_end - syn.sequence - 1);
     return is_closed ? SynKind::kAfterClose : SynKind::kNew;
   }
 
