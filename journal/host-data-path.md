@@ -50,6 +50,19 @@ Single runs on three CPUs of a busy machine, in a local cluster. Speed has not b
 | Another tenant's VM sends 470,000 SYNs/s | No loss. With a table of 65,536 sessions and no cap, that tenant filled the shards' tables instead |
 | It sends UDP | No loss, but the CPUs gave only 176,000 packets/s |
 
+## First timing
+
+`scripts/bench streams`, in three alternating runs of d5f98370 and 689300f5. The single table and the batch loop lie between them too, and nothing is tuned.
+
+| | Agent | Kernel |
+|---|---|---|
+| Connections/s | 6,165; 5,941; 5,207 | 11,257; 10,959; 9,781 |
+| One stream out, Gbit/s | 1.95; 2.28; 1.94 | 2.23; 2.08; 1.92 |
+| One stream in, Gbit/s | 2.49; 2.60; 1.89 | 2.30; 2.15; 1.99 |
+| Idle round trip, ms | 0.36; 0.43; 0.59 | 0.27; 0.29; 0.41 |
+
+So connections gain 1.8 times, and a single stream nothing.
+
 ## Wrong guesses
 
 - That only the usual layout of TCP options needs parsing. A test had timestamps and SACK without padding; a `bpf_loop` handles any layout.
