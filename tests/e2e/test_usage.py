@@ -128,7 +128,9 @@ def test_replay_adds_nothing(start_cluster, start_traffic):
     usage = read_usage(cluster, 1)
     for direction in ("outbound", "inbound"):
         sent_count = sum(getattr(flow, direction).sent_count for flow in flows)
-        assert 0.9 * sent_count < usage[f"{direction}_packets"] <= sent_count
+        # The replies that the stopped router loses reach no shard.
+        lost_count = sum(len(getattr(flow, direction).missing) for flow in flows)
+        assert 0.9 * (sent_count - lost_count) < usage[f"{direction}_packets"] <= sent_count
 
 
 def test_cursor_returns_each_complete_minute_once(start_cluster):
