@@ -89,7 +89,7 @@ def test_addresses_survive_a_crash_and_the_removal_of_their_shard(start_cluster,
     traffic.audit_flows()
     assert get_addresses(flows) == {address}
     endpoint = "{}:{}".format(*flows[0].public_endpoint)
-    for options in ([], ["--at", int(time.time()) - 1]):
+    for options in ([], ["--at", int(time.time())]):
         assert cluster.run_json("session", "whois", endpoint, *options)["vm"] == 1000
 
 
