@@ -25,7 +25,8 @@ struct Attribution {
 std::string_view GetName(Attribution::Verdict verdict);
 
 // Searches the log in `directory` for a binding of `public_endpoint` at any time in `period`.
-// Blocks on the disk. A writer may be running. `lease` is the shard's failover.lease.
+// Blocks on the disk. A writer may be running. `lease` is that of the releases which wrote
+// no CoverageRecord::confirmed_time, and the usual delay of a confirmation.
 absl::StatusOr<Attribution> FindAttribution(const std::filesystem::path& directory,
                                             Endpoint public_endpoint, WallTimeRange period,
                                             Duration lease);

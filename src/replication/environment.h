@@ -38,7 +38,7 @@ class Environment {
   virtual void SendToPeer(SliceId slice, ShardId shard, Bytes message) = 0;
 
   // The state of the link to that worker. Both methods open the link if necessary. It may be closed
-  // once neither has been called for it for Settings::lease.
+  // once neither has been called for it for Settings::GetConfirmationTimeout().
   virtual PeerLink GetPeerLink(SliceId slice, ShardId shard) = 0;
 
   virtual Health GetHealth() const = 0;

@@ -224,7 +224,8 @@ void FailureDetector::PollTakeover(Time now, uint64_t offered_generation) {
   const bool has_restarted =
       link.incarnation > record_.owner.incarnation || HasRestarted(record_.owner);
   // A worker can run without acting as the owner, for example if a restored record names it.
-  const bool is_acting = now < last_owner_message_time_ + context_.settings.lease / 2;
+  const bool is_acting =
+      now < last_owner_message_time_ + context_.settings.GetConfirmationTimeout() / 2;
   if (link.is_up && is_acting && !has_restarted) {
     suspicion_.reset();
     last_input_time_ = Time::min();

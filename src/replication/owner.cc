@@ -3,15 +3,14 @@
 #include <algorithm>
 
 #include "replication/events.h"
+#include "replication/lease.h"
 #include "replication/saved_replica.h"
 
 namespace shardnat::replication {
 namespace {
 
-// Without acks, the owner reads the store after 1/4 of the lease.
+// Without acks, the owner reads the store after 1/4 of the confirmation timeout.
 constexpr int kLeaseRenewalDivisor = 4;
-// The owner stops 1/20 early, because the next owner measures the lease on another clock.
-constexpr int kClockDriftDivisor = 20;
 // No packet waits longer for a record. See Log::GetConfirmationTime().
 constexpr Duration kRecentRecordAge = 1s;
 
@@ -102,20 +101,19 @@ Time Owner::Poll(Time now) {
 }
 
 Time Owner::GetLeaseEndTime() const {
-  const Duration lease = context_.settings.lease;
-  return log_.GetConfirmationTime() + (lease - lease / kClockDriftDivisor);
+  return log_.GetConfirmationTime() + SubtractClockDrift(context_.settings.lease);
 }
 
 // The buddy measures it from an earlier time, but possibly on a slower clock.
 Duration Owner::GetBuddyLease(Time now) const {
   if (!HasLease(now)) return 0s;
   const Duration remaining = GetLeaseEndTime() - now;
-  return remaining - remaining / kClockDriftDivisor;
+  return SubtractClockDrift(remaining);
 }
 
 Duration Owner::GetRenewalInterval(Time now) const {
   const Settings& settings = context_.settings;
-  const Duration interval = settings.lease / kLeaseRenewalDivisor;
+  const Duration interval = settings.GetConfirmationTimeout() / kLeaseRenewalDivisor;
   const bool is_record_waiting = !log_.HasBuddy() && log_.GetUncommittedCount() > 0 &&
                                  now < log_.last_append_time() + kRecentRecordAge;
   return is_record_waiting ? std::min(interval, settings.store_retry_interval) : interval;

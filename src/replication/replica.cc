@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "replication/lease.h"
+
 namespace shardnat::replication {
 
 bool NeedsReplica(const store::SliceRecord& record, ShardId shard) {
@@ -161,6 +163,14 @@ Disposition Replica::GetDisposition(Time now) const {
     return Disposition::kHold;
   }
   return Disposition::kRelay;
+}
+
+Time Replica::GetConfirmationTime() const {
+  if (owner_) return owner_->log().GetConfirmationTime();
+  // The margin covers the clocks' drift between the owner's confirmation and its grant.
+  const Settings& settings = context_.settings;
+  return follower_->lease_end_time() - SubtractClockDrift(SubtractClockDrift(settings.lease)) -
+         settings.GetConfirmationTimeout() / 10;
 }
 
 std::optional<Route> Replica::GetRoute(Time now) const {

@@ -83,6 +83,8 @@ class Replica {
   Time GetTranslationEndTime() const {
     return owner_ ? owner_->GetTranslationEndTime() : follower_->lease_end_time();
   }
+  // No later owner had acted at this time. Requires a lease.
+  Time GetConfirmationTime() const;
   // Nothing unless the record names this replica and it has a lease, or
   // Follower::AwaitsFabricInput().
   std::optional<Route> GetRoute(Time now) const;

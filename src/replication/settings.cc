@@ -16,6 +16,7 @@ constexpr int kMinKeepalivesPerLease = 4;
 absl::Status ValidateSettings(const Settings& settings) {
   const std::pair<std::string_view, Duration> durations[] = {
       {"lease", settings.lease},
+      {"confirmation_timeout", settings.confirmation_timeout},
       {"hold_down", settings.hold_down},
       {"max_hold_down", settings.max_hold_down},
       {"keepalive_interval", settings.keepalive_interval},

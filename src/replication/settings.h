@@ -1,14 +1,21 @@
 #pragma once
 
+#include <algorithm>
+
 #include "absl/status/status.h"
 #include "base/time.h"
 
 namespace shardnat::replication {
 
 struct Settings {
+  Duration GetConfirmationTimeout() const { return std::min(confirmation_timeout, lease); }
+
   // An owner translates only for this long after sending a request whose answer confirmed its
   // epoch. Must be shorter than the port quarantine.
   Duration lease = 10s;
+  // The longest time between two confirmations of a replica's role, unless faults overlap. Failure
+  // detection, renewal and idle timers derive from it, so that they do not grow with the lease.
+  Duration confirmation_timeout = 10s;
 
   // A shard must be healthy for this long before it gets a slice or a buddy role back. The value
   // doubles with each further failure of that shard, up to `max_hold_down`.

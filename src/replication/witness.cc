@@ -43,7 +43,7 @@ void WitnessSet::HandleReport(Time now, ShardId sender, const WitnessReport& rep
   const auto witness = std::ranges::find(witnesses_, sender, &Witness::shard);
   if (witness == witnesses_.end() || report.generation != query_.generation) return;
   witness->report = report;
-  witness->expiry_time = now + context_.settings.lease;
+  witness->expiry_time = now + context_.settings.GetConfirmationTimeout();
 }
 
 WitnessSet::Summary WitnessSet::Summarize(Time now) const {

@@ -307,11 +307,10 @@ Time HostedSlice::RunTimers(InputState input_state) {
   const auto [role, disposition] = timer_duties_ = GetDuties();
   const bool is_owner_silent = role == replication::Role::kBuddy && FindOwnerLink() == nullptr;
   owner_silent_since_ = is_owner_silent ? std::min(owner_silent_since_, now) : kNever;
-  const Time lease_end_time = replica_.GetTranslationEndTime();
   if (disposition == Disposition::kTranslate ||
       (disposition == Disposition::kRelay && role == replication::Role::kBuddy &&
-       FindOwnerLink() != nullptr && now < lease_end_time)) {
-    slice_.ReportSynchronized(now, lease_end_time - context_.config.replication.lease);
+       FindOwnerLink() != nullptr && now < replica_.GetTranslationEndTime())) {
+    slice_.ReportSynchronized(now, replica_.GetConfirmationTime());
   }
 
   return std::min({ReleaseHeldInput(), slice_.Poll(now, input_state)});

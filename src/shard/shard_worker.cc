@@ -390,7 +390,7 @@ Time ShardWorker::RunControlStep(InputState input_state) {
   }
   deadline = std::min(deadline, context_.store_relay.Poll(now, state));
   context_.data_path.RunTimers(now);
-  context_.peers.MaintainLinks(now - settings.lease, state);
+  context_.peers.MaintainLinks(now - settings.GetConfirmationTimeout(), state);
   return deadline;
 }
 

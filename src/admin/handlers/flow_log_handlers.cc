@@ -34,9 +34,9 @@ void AddFlowLogHandlers(Server& server, server::ShardServer& node, const DiskRea
                          ParseEndpoint(body.at("public").get<std::string>()));
         ASSIGN_OR_RETURN(const auto period,
                          flowlog::ParseWallTime(body.at("at").get<std::string>()));
-        const Duration lease = node.GetConfig().core.replication.lease;
+        const Duration timeout = node.GetConfig().core.replication.GetConfirmationTimeout();
         ASSIGN_OR_RETURN(const auto attribution,
-                         node.GetFlowLog().FindAttribution(endpoint, period, lease));
+                         node.GetFlowLog().FindAttribution(endpoint, period, timeout));
         json reply = attribution.binding ? DescribeBinding(*attribution.binding) : json::object();
         reply["result"] = GetName(attribution.verdict);
         return reply;
