@@ -7,8 +7,10 @@
 
 #include "base/status.h"
 #include "operations/key_problems.h"
+#include "operations/usage.h"
 #include "os/polling.h"
 #include "store/actions.h"
+#include "store/keys.h"
 #include "store/queries.h"
 
 namespace shardnat::operations {
@@ -19,6 +21,8 @@ using store::ClusterState;
 constexpr Duration kRegistrationTimeout = 5s;
 constexpr Duration kSeenSlicesTimeout = 2s;
 constexpr Duration kProtectionTimeout = 60s;
+// After a removal, the new holders of usage files start to copy them within 1 s.
+constexpr Duration kUsageCopyTimeout = 10s;
 constexpr Duration kPollInterval = 25ms;
 constexpr Duration kProgressInterval = 200ms;
 constexpr absl::StatusCode kUnavailable = absl::StatusCode::kUnavailable;
@@ -119,12 +123,55 @@ absl::Status CheckDrain(const ClusterStatus& status, const ShardStatus& shard) {
   return absl::UnavailableError("its slices still hold buckets");
 }
 
-absl::Status RemoveShard(OperatorClient& client, ShardId shard, bool discard_sessions) {
-  const auto plan = [&](const ClusterState& state) {
-    return PlanRemoval(state, shard, discard_sessions);
+// Returns the members that have copies of all usage counts on `shard`.
+absl::StatusOr<std::set<ShardId>> WaitForUsageCopies(OperatorClient& client,
+                                                     const ClusterState& state, ShardId shard) {
+  absl::StatusOr<std::set<ShardId>> holders;
+  os::RetryWhileUnavailable(kUsageCopyTimeout, kProgressInterval, [&] {
+    return (holders = FindOtherUsageHolders(client, state, shard)).status();
+  }).IgnoreError();
+  if (!absl::IsUnavailable(holders.status())) return holders;
+  return MakeError(kUnavailable,
+                   "removing {} could lose usage counts: {}. Start any shard that is down, and "
+                   "repeat the command, or pass --force to discard them",
+                   ToString(shard), std::string(holders.status().message()));
+}
+
+absl::Status RemoveShardWithoutLoss(OperatorClient& client, ShardId shard) {
+  ASSIGN_OR_RETURN(const store::ClusterStatePointer checked_state, client.ReadCheckedState());
+  RETURN_IF_ERROR(PlanRemoval(*checked_state, shard, /*discard_sessions=*/false).status());
+  std::set<ShardId> holders;
+  if (GetMembership(*checked_state, shard) != store::Membership::kRemoved) {
+    ASSIGN_OR_RETURN(holders, WaitForUsageCopies(client, *checked_state, shard));
+  }
+  const auto plan = [&](const ClusterState& state) -> absl::StatusOr<store::Transaction> {
+    ASSIGN_OR_RETURN(store::Transaction transaction,
+                     PlanRemoval(state, shard, /*discard_sessions=*/false));
+    // Two concurrent removals must not each rely on the other's copies.
+    for (const ShardId holder : holders) {
+      if (GetMembership(state, holder) == store::Membership::kRemoved) {
+        return MakeError(absl::StatusCode::kAborted,
+                         "{}, which has copies of the usage counts on {}, has just been removed; "
+                         "repeat the command",
+                         ToString(holder), ToString(shard));
+      }
+      transaction.conditions.push_back(
+          {store::GetIntentKey(holder), state.intents.Find(holder)->revision});
+    }
+    return transaction;
   };
-  absl::Status status = client.ApplyCheckedChange(plan).status();
-  if (discard_sessions || !absl::IsFailedPrecondition(status)) return status;
+  return client.ApplyCheckedChange(plan).status();
+}
+
+absl::Status RemoveShard(OperatorClient& client, ShardId shard, bool is_forced) {
+  if (is_forced) {
+    const auto plan = [&](const ClusterState& state) {
+      return PlanRemoval(state, shard, /*discard_sessions=*/true);
+    };
+    return client.ApplyCheckedChange(plan).status();
+  }
+  absl::Status status = RemoveShardWithoutLoss(client, shard);
+  if (!absl::IsFailedPrecondition(status)) return status;
   const std::optional<std::string> sessions = DescribeSessions(client.GetStatus(), shard);
   if (!sessions.has_value()) return status;
   return MakeFailedPrecondition(
@@ -206,7 +253,7 @@ absl::Status AddShards(OperatorClient& client, std::span<const ShardId> shards) 
 }
 
 absl::Status StartShardAction(OperatorClient& client, ShardAction action,
-                              std::span<const ShardId> shards, bool discard_sessions) {
+                              std::span<const ShardId> shards, bool is_forced) {
   if (action == ShardAction::kAdd) return AddShards(client, shards);
   for (const ShardId shard : shards) {
     const auto plan = [&](const ClusterState& state) -> absl::StatusOr<store::Transaction> {
@@ -214,7 +261,7 @@ absl::Status StartShardAction(OperatorClient& client, ShardAction action,
       if (action == ShardAction::kUndrain) return PlanUndrain(state, shard);
       return PlanEvacuation(state, shard);
     };
-    RETURN_IF_ERROR(action == ShardAction::kRemove ? RemoveShard(client, shard, discard_sessions)
+    RETURN_IF_ERROR(action == ShardAction::kRemove ? RemoveShard(client, shard, is_forced)
                                                    : client.ApplyCheckedChange(plan).status());
   }
   return absl::OkStatus();

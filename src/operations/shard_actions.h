@@ -27,9 +27,10 @@ void WaitForRoutePropagation(const ClusterStatus& status);
 absl::Status AddShards(OperatorClient& client, std::span<const ShardId> shards);
 
 // Returns once etcd has the change, which the shards then carry out. Repeating it is harmless.
-// kRemove refuses a shard that is not drained, unless `discard_sessions` is set.
+// Unless `is_forced`, kRemove refuses a shard that is not drained, or may have the only copy of
+// some usage counts.
 absl::Status StartShardAction(OperatorClient& client, ShardAction action,
-                              std::span<const ShardId> shards, bool discard_sessions = false);
+                              std::span<const ShardId> shards, bool is_forced = false);
 
 // Returns OK if `action` is complete, kUnavailable with a description of what remains, or another
 // error if the action has been reverted.

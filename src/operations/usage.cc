@@ -235,6 +235,31 @@ absl::StatusOr<UsageTotals> SumUsage(OperatorClient& client, const store::Cluste
   });
 }
 
+absl::StatusOr<std::set<ShardId>> FindOtherUsageHolders(OperatorClient& client,
+                                                        const store::ClusterState& state,
+                                                        ShardId shard) {
+  const admin::Request request = {"/v1/usage/files", json{{"start", 0}, {"end", UINT32_MAX}},
+                                  kInventoryTimeout};
+  std::vector<std::string> other_names = client.ListKnownNodes("shard-");
+  std::erase(other_names, ToString(shard));
+  NodeReplies replies = client.CallNodes(std::vector{ToString(shard)}, request);
+  replies.merge(client.CallNodes(other_names, request));
+
+  usage::Inventories inventories;
+  bool is_usage_disabled = false;
+  for (const auto& [name, reply] : replies) {
+    ASSIGN_OR_RETURN(const ShardId id, ParseShardId(name));
+    if (absl::IsFailedPrecondition(reply.status())) {  // It has no usage.directory.
+      if (id == shard) return std::set<ShardId>();
+      is_usage_disabled = true;
+    } else if (reply.ok()) {
+      ASSIGN_OR_RETURN(inventories[id], usage::ParseInventory(*reply));
+    }
+  }
+  if (is_usage_disabled && inventories.empty()) return std::set<ShardId>();
+  return FindOtherHolders(state, inventories, shard);
+}
+
 std::string ToString(const UsageCursor& cursor) {
   const usage::RecordKey& key = cursor.next_key;
   return fmt::format("{}.{}.{}.{}", cursor.interval_length, key.interval_start,

@@ -3,6 +3,7 @@
 // Reads the usage that the shards keep.
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -32,6 +33,12 @@ nlohmann::json ToJson(TenantId tenant, const UsageTotals& totals);
 // Sums the counts of `tenant`, up to the moment of the call.
 absl::StatusOr<UsageTotals> SumUsage(OperatorClient& client, const store::ClusterState& state,
                                      TenantId tenant, usage::Period period, bool lists_vms);
+
+// Returns the members that would keep the counts of `shard` after its removal, or kUnavailable if
+// it may have the only copy of some.
+absl::StatusOr<std::set<ShardId>> FindOtherUsageHolders(OperatorClient& client,
+                                                        const store::ClusterState& state,
+                                                        ShardId shard);
 
 struct UsageCursor {
   usage::Minute interval_length = 1;  // Intervals are counted from the Unix epoch.

@@ -37,4 +37,10 @@ struct ReadPlan {
 
 ReadPlan PlanRead(const store::ClusterState& state, const Inventories& inventories);
 
+// Returns other members that together hold every count that `shard` holds or, if it has not
+// answered, must hold. Fails with kUnavailable if some count may be on `shard` alone. The inventory
+// of `shard` should be the oldest, because the others' files gain versions.
+absl::StatusOr<std::set<ShardId>> FindOtherHolders(const store::ClusterState& state,
+                                                   const Inventories& inventories, ShardId shard);
+
 }  // namespace shardnat::usage

@@ -63,15 +63,21 @@ class ReplicatorTest : public testing::Test {
     }
   }
 
-  // Returns nothing if there may be gaps.
-  std::optional<uint64_t> SumBytes() {
+  Inventories ListInventories() {
     Inventories inventories;
     for (auto& [id, shard] : shards_) {
       inventories[id] = ParseInventory(ToJson({shard.files.ListFiles(),
                                                shard.replicator.GetSynchronizedSources()}))
                             .value();
     }
-    const ReadPlan plan = PlanRead(state_, inventories);
+    return inventories;
+  }
+
+  bool CanRemove(ShardId id) { return FindOtherHolders(state_, ListInventories(), id).ok(); }
+
+  // Returns nothing if there may be gaps.
+  std::optional<uint64_t> SumBytes() {
+    const ReadPlan plan = PlanRead(state_, ListInventories());
     uint64_t sum = 0;
     for (const auto& [holder, names] : plan.files) {
       for (const FileName& name : names) {
@@ -117,6 +123,32 @@ TEST_F(ReplicatorTest, CountsSurviveTheRemovalOfBothHoldersInTurn) {
     PullEverywhere();
     EXPECT_EQ(SumBytes(), 1);
   }
+}
+
+TEST_F(ReplicatorTest, HolderOfTheOnlyCopyCannotBeRemovedUntilItIsCopied) {
+  ASSERT_TRUE(PushMinute(kFirstMinute).ok());
+  const ShardId partner = GetPartner();
+  EXPECT_EQ(FindOtherHolders(state_, ListInventories(), kOrigin).value(), std::set{partner});
+  state_.intents.Put({{.id = kOrigin, .membership = store::Membership::kRemoved}});
+  EXPECT_FALSE(CanRemove(partner));  // The removed shard still answers, but is about to stop.
+  PullEverywhere();
+  EXPECT_TRUE(CanRemove(partner));
+}
+
+TEST_F(ReplicatorTest, SilentShardCanBeRemovedOnlyIfItsPartnerHasComparedTheirFiles) {
+  ASSERT_TRUE(PushMinute(kFirstMinute).ok());
+  shards_.erase(kOrigin);
+  EXPECT_TRUE(CanRemove(kOrigin));
+  StartEmptyShard(GetPartner());
+  PullEverywhere();
+  EXPECT_FALSE(CanRemove(kOrigin));
+}
+
+TEST_F(ReplicatorTest, FileOfAnHourReplacesItsMinutesButNotTheReverse) {
+  ASSERT_TRUE(PushMinute(kFirstMinute).ok());
+  ASSERT_TRUE(shards_.at(kOrigin).files.MergeHour({kOrigin, 1, kFirstMinute, false}).ok());
+  EXPECT_TRUE(CanRemove(GetPartner()));
+  EXPECT_FALSE(CanRemove(kOrigin));
 }
 
 TEST_F(ReplicatorTest, EmptyDiskDoesNotAnswerForASilentShard) {

@@ -112,6 +112,31 @@ def test_counts_survive_a_stop_and_the_loss_of_every_disk_in_turn(start_cluster,
     assert result.returncode == 1 and "the usage may be incomplete" in result.stderr
 
 
+def test_removal_waits_until_another_shard_has_the_counts(start_cluster):
+    cluster = start_cluster(shards=4)
+    echo = Echo(cluster, "vm-1-0", 7000)
+    echo.exchange_datagrams(1)
+    cluster.run("vm", "detach", 1000)
+    assert read_usage(cluster, 1) == echo.expected
+
+    def find_partner():
+        files = cluster.state_directory.glob("nodes/shard-[012]/flow-log/**/shard-3.*")
+        return next((file.relative_to(cluster.state_directory).parts[1] for file in files), None)
+
+    partner = wait_until(find_partner, "shard-3 has copied its counts")
+    for shard in ("shard-3", partner):
+        cluster.run("shard", "drain", shard, "--wait")
+    cluster.partition_nodes([partner], list({"shard-0", "shard-1", "shard-2"} - {partner}))
+    cluster.run("shard", "remove", "shard-3")
+    cluster.crash_node("shard-3")
+    result = cluster.run("shard", "remove", partner, check=False)
+    assert result.returncode == 1 and "could lose usage counts" in result.stderr
+    cluster.heal_partitions()
+    cluster.run("shard", "remove", partner)
+    cluster.crash_node(partner)
+    assert read_usage(cluster, 1) == echo.expected
+
+
 def test_replay_adds_nothing(start_cluster, start_traffic):
     cluster = start_cluster(shards=3)
     traffic = start_traffic(cluster)

@@ -83,7 +83,7 @@ void AddActionCommand(CLI::App& group, const ActionDefinition& definition) {
       ->type_name("DURATION")
       ->needs(wait);
   if (definition.action == ShardAction::kRemove) {
-    command.add_flag("--force", options->force, "Remove it although that breaks its sessions");
+    command.add_flag("--force", options->force, "Remove it although that loses sessions or usage");
   }
 }
 
