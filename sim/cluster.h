@@ -48,6 +48,9 @@ class Cluster final : public Gateway, private host::VmPacketSink, private Packet
   // Ends the process of a running or paused shard, without the output that it has not sent, and
   // starts one that continues from its tables. It needs no store.
   void RestartProcess(Node shard);
+  // Stops the workers of a running shard, and sets the exit marker that its XDP program reports.
+  // RestartProcess() must follow.
+  void EndProcess(Node shard);
   void PauseNode(Node node, PausePoint point = PausePoint::kBetweenIterations,
                  std::optional<int> worker_index = std::nullopt);
   void ResumeNode(Node node);

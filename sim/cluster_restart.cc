@@ -5,6 +5,14 @@
 
 namespace shardnat::sim {
 
+void Cluster::EndProcess(Node shard) {
+  if (!IsRunning(shard)) return;
+  PauseNode(shard);
+  world_.WriteTrace(TraceLevel::kEvents, "the process of {} ends", ToString(shard));
+  auto& kernel = dynamic_cast<ShardKernel&>(*machines_.at(shard).kernel);
+  kernel.GetServices().tables.shard().exit_marker[0] = fastpath::kProcessExitFlag;
+}
+
 void Cluster::RestartProcess(Node shard) {
   if (!IsRunning(shard)) return;
   world_.WriteTrace(TraceLevel::kEvents, "the process of {} restarts", ToString(shard));

@@ -42,6 +42,24 @@ TEST_F(RestartTest, AllShardsAtOnceResetNoFlowAndAdmitAgain) {
   ExpectFlowsToContinue();
 }
 
+TEST_F(RestartTest, PingThatDiesWithAProcessArrivesIfTheNextStartsBeforeATakeover) {
+  const Flow& flow = sim_.ConnectFlow(
+      sim_.PlaceOnSlice({.vm = sim_.GetVm(), .protocol = packet::Protocol::kIcmp}, kSlice));
+  const Node owner = sim_.GetOwner(kSlice);
+  const Epoch epoch = sim_.GetSlice(kSlice).epoch;
+  ASSERT_TRUE(sim_.AuditFlow(flow));
+  sim_.cluster().PauseNode(owner);
+  sim_.traffic().SendPacket(flow, Side::kVm);
+  const SentPacket& ping = sim_.traffic().packets().back();
+  sim_.RunFor(5ms);
+  sim_.cluster().EndProcess(owner);
+  sim_.RunFor(20ms);
+  sim_.cluster().RestartProcess(owner);
+  sim_.RunFor(1s);
+  ASSERT_EQ(sim_.GetSlice(kSlice).epoch, epoch);
+  EXPECT_NE(ping.delivery_time, kNever);
+}
+
 TEST_F(RestartTest, PairsContinueWithoutTheStore) {
   sim_.IsolateFromStore({kAllShards});
   for (int count = 0; count < 3; ++count) {

@@ -79,7 +79,7 @@ std::optional<Fault> FaultInjector::CrashBothReplicas() {
   }};
 }
 
-// A process that has ended looks like a paused one until the next starts.
+// Each process hangs at a random point before it ends.
 std::optional<Fault> FaultInjector::RestartProcesses() {
   std::vector<Node> shards = {DrawShard()};
   if (!plan_.has_single_faults && DrawBool(random_, 0.5)) {
@@ -94,8 +94,11 @@ std::optional<Fault> FaultInjector::RestartProcesses() {
         shard, DrawElement(random_, {PausePoint::kBetweenIterations, PausePoint::kAfterClockRead,
                                      PausePoint::kBeforeSend}));
   }
-  // No process starts faster. Routers replay nothing after a stop that they have not detected.
-  if (plan_.has_single_faults) simulation_.RunFor(100ms);
+  if (plan_.has_single_faults) {
+    simulation_.RunFor(kMaxPauseDelay + DrawDuration(random_, 0ms, 70ms));
+    cluster_.EndProcess(shards.front());
+    simulation_.RunFor(20ms);  // No process starts faster.
+  }
   const auto restart = [this, shards] {
     for (const Node shard : shards) cluster_.RestartProcess(shard);
   };
