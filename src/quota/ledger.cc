@@ -45,6 +45,10 @@ void Ledger::HandleReport(SliceId slice, const Report& report) {
   if (found == members_.end()) return;
   Member& member = found->second;
   member.needs_grant = true;
+  // A waiting packet must not depend on the paced retransmission of the first Grants.
+  if (report.waiting_count > 0 && !is_granting_) {
+    for (auto& [other_slice, other] : members_) other.needs_grant |= !other.is_limit_known;
+  }
   if (report.term != term_ || report.cap > cap_ ||
       std::tie(report.epoch, report.sequence) <=
           std::tie(member.report.epoch, member.report.sequence)) {
