@@ -49,16 +49,18 @@ void RunInput(FuzzInput input) {
                       {.vm = kVm, .tenant = kTenant, .marks = {number}});
   owner.CommitLog();
   bool may_have_ended = false;
+  size_t notice_count = 0;
   for (int count = 0; count < kMaxMessageCount && !input.IsEmpty(); ++count) {
     const std::vector<uint8_t> message = TakeMessage(input);
     may_have_ended |= NamesSession(message, number);
+    notice_count += message.size() / sizeof(CloseNotice);
     owner.slice.HandleMessage(owner.now, {.topic = tunnel::Topic::kCloseNotices}, message);
     owner.RunAndCommit(100ms);
   }
   SHARDNAT_CHECK(may_have_ended || owner.slice.GetSessionCount() == 1);
-  for (const std::vector<CloseNotice>& acks : owner.close_acks) {
-    SHARDNAT_CHECK(acks.size() <= tunnel::kMaxCloseNoticeCount);
-  }
+  size_t ack_count = 0;
+  for (const std::vector<CloseNotice>& acks : owner.close_acks) ack_count += acks.size();
+  SHARDNAT_CHECK(ack_count <= notice_count);
 }
 
 }  // namespace

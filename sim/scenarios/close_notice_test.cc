@@ -120,6 +120,20 @@ TEST(CloseNoticeTest, IsRepeatedUntilItsAckAndNoLonger) {
   }
 }
 
+TEST(CloseNoticeTest, OneMessageAcksAllVmsOfAHost) {
+  OwnershipScenario sim;
+  for (const int tenant : {1, 2}) {
+    const FlowSpec spec = sim.PlaceOnSlice({sim.GetVm(tenant, /*host=*/0)}, kSlice);
+    ASSERT_TRUE(sim.ConnectFlow(spec).is_established);
+  }
+  for (const Flow& flow : sim.traffic().flows()) sim.traffic().CloseFlow(flow, Side::kVm);
+  const Network::RuleId acks =
+      sim.network().ImpairMessages(SelectMessages(tunnel::MessageType::kCloseAcks), {});
+  sim.RunFor(kClosedTimeout + 20s);
+  EXPECT_EQ(CountAllSessions(sim), 0);
+  EXPECT_EQ(sim.network().GetMatchCount(acks), 1);  // A repeated notice would get another.
+}
+
 TEST(CloseNoticeTest, ReplyInTransitAtTheTimeoutKeepsItsSession) {
   OwnershipScenario sim;
   FlowSpec spec = sim.MakeFlowSpec(Protocol::kUdp);

@@ -303,9 +303,11 @@ void HostAgent::HandleMessage(Time now, const AttachedVm& vm, const AttachedHead
     report_map_(maps_.map());
   } else if (type == MessageType::kRedirect && message.size() == sizeof(tunnel::Redirect)) {
     HandleRedirect(vm, LoadUnaligned<tunnel::Redirect>(message.data()));
-  } else if (type == MessageType::kCloseAcks && message.size() % sizeof(tunnel::CloseNotice) == 0) {
-    for (size_t offset = 0; offset < message.size(); offset += sizeof(tunnel::CloseNotice)) {
-      scanner_.HandleAck(vm.GetKey(), LoadUnaligned<tunnel::CloseNotice>(&message[offset]));
+  } else if (type == MessageType::kCloseAcks && message.size() % sizeof(tunnel::CloseAck) == 0) {
+    for (size_t offset = 0; offset < message.size(); offset += sizeof(tunnel::CloseAck)) {
+      const auto ack = LoadUnaligned<tunnel::CloseAck>(&message[offset]);
+      const AttachedVm* acked_vm = attachments_.FindVm(ack.vm);
+      if (acked_vm != nullptr) scanner_.HandleAck(acked_vm->GetKey(), ack.notice);
     }
   } else {
     counters_.Add(Drop::kMalformedDatagram);

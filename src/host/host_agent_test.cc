@@ -283,8 +283,12 @@ class HostAgentTest : public testing::Test, DatagramSender, EventSink, VmPacketS
       SendShardMessage(header.attachment, hello_answer_, wire::EncodeRecord(timeouts_));
     } else if (header.stamp.message_type == MessageType::kCloseNotices) {
       notice_slices_.push_back(header.hop.slice);
-      SendShardMessage(header.attachment, MessageType::kCloseAcks,
-                       datagram.subspan(sizeof(header) + sizeof(Ipv4Address)));
+      std::vector<tunnel::CloseAck> acks;
+      for (const tunnel::CloseNotice& notice : wire::DecodeRecords<tunnel::CloseNotice>(
+               datagram.subspan(sizeof(header) + sizeof(Ipv4Address)))) {
+        acks.push_back({header.attachment.vm, notice});
+      }
+      SendShardMessage(header.attachment, MessageType::kCloseAcks, wire::EncodeRecords(acks));
     } else {
       map_server_.HandleRequest(
           datagram.subspan(sizeof(header) + sizeof(Ipv4Address)),

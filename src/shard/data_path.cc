@@ -177,6 +177,7 @@ void DataPath::RunTimers(Time now) {
   RunMaintenance(now);
   credits_.Poll(now);
   fastpath::RaiseMapVersion(tables_, placement::GetVersion(maps_.map()));
+  close_acks_.SendQueuedAcks(now);
   hosts_.Poll(now);
 }
 

@@ -6,6 +6,7 @@
 #include "nat/session_pool.h"
 #include "nat/session_table.h"
 #include "replication/environment.h"
+#include "shard/close_ack_sender.h"
 #include "shard/credit_issuer.h"
 #include "shard/packet_input.h"
 #include "store/cluster_state.h"
@@ -82,6 +83,7 @@ class DataPath {
   CreditIssuer& credits() { return credits_; }
   HostOutput& hosts() { return hosts_; }
   PacketOutput& output() { return output_; }
+  CloseAckSender& close_acks() { return close_acks_; }  // RunTimers() sends them.
   // Of the paths to the internet and to the hosts.
   replication::Health GetOutputHealth() const;
   bool HasTableRoom() const { return sessions_.HasRoom(); }
@@ -110,6 +112,7 @@ class DataPath {
   tunnel::DatagramBatch batch_;
   HostOutput hosts_;
   PacketOutput output_;
+  CloseAckSender close_acks_{vms_, hosts_, drops_};
   PacketInput input_;
   CreditIssuer credits_;
   absl::Status uplink_status_;

@@ -148,9 +148,8 @@ void HostedSlice::SendAnnouncementAck(const tunnel::AttachmentMessage& location)
   context_.data_path.output().SendAnnouncementAck(context_.now, replica_.GetRecord().id, location);
 }
 
-void HostedSlice::SendCloseAcks(VmId vm, Bytes notices) {
-  context_.data_path.output().SendMessageToVm(context_.now, vm, tunnel::MessageType::kCloseAcks,
-                                              notices);
+void HostedSlice::SendCloseAcks(std::span<const tunnel::CloseAck> acks) {
+  context_.data_path.close_acks().QueueAcks(acks);
 }
 
 void HostedSlice::ReturnPacket(nat::Direction direction, const slice::PacketHeader& header,

@@ -85,7 +85,7 @@ class HostedSlice final : private slice::SliceOutput {
   std::optional<tunnel::AttachmentMessage> FindVmLocation(VmId vm) const override;
   void PrefetchVmLocation(VmId vm) const override { context_.data_path.vms().PrefetchVm(vm); }
   void AdoptVmLocation(const tunnel::AttachmentMessage& location) override;
-  void SendCloseAcks(VmId vm, Bytes notices) override;
+  void SendCloseAcks(std::span<const tunnel::CloseAck> acks) override;
   void SendAnnouncementAck(const tunnel::AttachmentMessage& location) override;
   void ReturnPacket(nat::Direction direction, const slice::PacketHeader& header,
                     Bytes packet) override;

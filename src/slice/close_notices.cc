@@ -82,27 +82,21 @@ void CloseNotices::ApplyNotice(Time now, VmId vm, const CloseNotice& notice,
     table_.nat().logger().EndSession(now, *session);
     context_.activity.Add(Activity::kSessionEndedByHost);
   }
-  if (ack_batches_.empty() || ack_batches_.back().vm != vm ||
-      ack_batches_.back().notice_count == tunnel::kMaxCloseNoticeCount) {
-    ack_batches_.push_back({.vm = vm});
-  }
   // A deposed owner, which may lack the session, cannot commit the barrier.
-  ack_batches_.back().barrier = log_.AppendBarrier();
-  ++ack_batches_.back().notice_count;
-  unacked_notices_.push_back(notice);
+  unsent_acks_.push_back({log_.AppendBarrier(), {vm, notice}});
 }
 
 bool CloseNotices::SendAcks(replication::LogIndex commit_index) {
-  constexpr int kMaxMessageCount = 32;
-  for (int count = 0; !ack_batches_.empty() && ack_batches_.front().barrier <= commit_index;
-       ack_batches_.pop_front()) {
-    if (count++ == kMaxMessageCount) return true;
-    const auto end = unacked_notices_.begin() + ack_batches_.front().notice_count;
-    ack_buffer_.assign(unacked_notices_.begin(), end);
-    unacked_notices_.erase(unacked_notices_.begin(), end);
-    context_.output.SendCloseAcks(ack_batches_.front().vm, wire::EncodeRecords(ack_buffer_));
+  constexpr size_t kMaxAckCount = 128;
+  const auto has_committed_ack = [&] {
+    return !unsent_acks_.empty() && unsent_acks_.front().barrier <= commit_index;
+  };
+  ack_buffer_.clear();
+  for (; ack_buffer_.size() < kMaxAckCount && has_committed_ack(); unsent_acks_.pop_front()) {
+    ack_buffer_.push_back(unsent_acks_.front().ack);
   }
-  return false;
+  if (!ack_buffer_.empty()) context_.output.SendCloseAcks(ack_buffer_);
+  return has_committed_ack();
 }
 
 }  // namespace shardnat::slice

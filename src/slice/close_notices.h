@@ -36,25 +36,22 @@ class CloseNotices {
   bool SendAcks(replication::LogIndex commit_index);
 
  private:
-  // The first `notice_count` of the remaining `unacked_notices_`.
-  struct AckBatch {
+  struct UnsentAck {
     replication::LogIndex barrier = 0;
-    VmId vm{};
-    size_t notice_count = 0;
+    tunnel::CloseAck ack;
   };
 
   void StartNotices(Time now, const tunnel::AttachmentMessage& sender,
                     std::span<const tunnel::CloseNotice> notices, LookupStarter start_lookup);
   bool CanApplyNotice() const {
-    return log_.HasBuddy() && unacked_notices_.size() < kMaxUnackedCloseNoticeCount;
+    return log_.HasBuddy() && unsent_acks_.size() < kMaxUnackedCloseNoticeCount;
   }
 
   SliceContext& context_;
   ReplicatedTable& table_;
   replication::Log& log_;
-  std::deque<AckBatch> ack_batches_;
-  std::deque<tunnel::CloseNotice> unacked_notices_;
-  std::vector<tunnel::CloseNotice> ack_buffer_;
+  std::deque<UnsentAck> unsent_acks_;
+  std::vector<tunnel::CloseAck> ack_buffer_;
 };
 
 }  // namespace shardnat::slice

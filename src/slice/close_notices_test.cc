@@ -84,7 +84,7 @@ TEST_F(CloseNoticesTest, NoticeOfAnEarlierConnectionOrAnotherVmEndsNothing) {
   SendNotices(owner_, {MakeNotice(4)});
   SendNotices(owner_, {MakeNotice(6)}, VmId{2});
   owner_.CommitLog(&buddy_);
-  EXPECT_EQ(owner_.close_acks.size(), 2);
+  EXPECT_THAT(owner_.close_acks, ElementsAre(testing::SizeIs(2)));
   EXPECT_EQ(buddy_.slice.GetSessionCount(), 1);
 }
 

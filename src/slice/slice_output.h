@@ -10,6 +10,7 @@
 #include "placement/placement_map.h"
 #include "slice/transit_packet.h"
 #include "store/address_records.h"
+#include "tunnel/close_notice.h"
 
 namespace shardnat::slice {
 
@@ -63,8 +64,7 @@ class SliceOutput {
   virtual void PrefetchVmLocation(VmId /*vm*/) const {}
   // Takes a location from another shard, in every role. May call Slice::HandleVmChange().
   virtual void AdoptVmLocation(const tunnel::AttachmentMessage& /*location*/) {}
-  // `notices` are of type tunnel::CloseNotice.
-  virtual void SendCloseAcks(VmId /*vm*/, Bytes /*notices*/) {}
+  virtual void SendCloseAcks(std::span<const tunnel::CloseAck> /*acks*/) {}
   virtual void SendAnnouncementAck(const tunnel::AttachmentMessage& /*location*/) {}
 
   // Called from StopOwning() with each packet that was waiting, for the slice's next owner.

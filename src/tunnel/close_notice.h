@@ -9,6 +9,9 @@
 // any grouping and more than once. It means that no session of that VM, flow and connection exists,
 // and that a failover cannot bring one back. model/close_notice.pml checks the rules.
 //
+// A message of acks has the key of one VM, and may name every VM of that host: only the host and
+// the shards know the key.
+//
 // A host sends a notice only once the flow's last numbered packet is older than
 // `failover.max_packet_age`, whatever the timeouts are. The message's send time then proves to the
 // slice's replicas that such a packet is stale, so it opens no session which no host knows.
@@ -36,8 +39,18 @@ struct CloseNotice {
 };
 static_assert(sizeof(CloseNotice) == 24);
 
-// The limit of both message types. They fit the smallest underlay MTU.
+struct CloseAck {
+  VmId vm{};
+  CloseNotice notice;
+
+  bool operator==(const CloseAck&) const = default;
+};
+static_assert(sizeof(CloseAck) == 32);
+
+// The limits of one message, which fits the smallest underlay MTU.
 inline constexpr size_t kMaxCloseNoticeCount = 48;
+inline constexpr size_t kMaxCloseAckCount =
+    kMaxCloseNoticeCount * sizeof(CloseNotice) / sizeof(CloseAck);
 
 // The body of a kAccepted that answers a kHello: the timeouts of the VM's tenant. The last ones to
 // arrive apply, also to existing flows. A host that has none for a VM sends no notice for it, and

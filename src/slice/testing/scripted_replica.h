@@ -94,7 +94,7 @@ class ScriptedReplica : private SliceOutput {
   std::deque<Lookup> lookups;
   std::vector<Message> messages;
   std::vector<tunnel::Redirect> redirects;
-  std::vector<std::vector<tunnel::CloseNotice>> close_acks;  // One element for each message.
+  std::vector<std::vector<tunnel::CloseNotice>> close_acks;  // One element for each poll with acks.
   std::vector<nat::Direction> returned_directions;
   MapVersion requested_version = 0;
   std::vector<placement::Bucket> released_buckets;
@@ -112,8 +112,9 @@ class ScriptedReplica : private SliceOutput {
     deliveries.emplace_back(packet::ParsePacket(packet));
   }
   void SendRedirect(const tunnel::Redirect& redirect) override { redirects.push_back(redirect); }
-  void SendCloseAcks(VmId /*vm*/, Bytes notices) override {
-    close_acks.push_back(wire::DecodeRecords<tunnel::CloseNotice>(notices));
+  void SendCloseAcks(std::span<const tunnel::CloseAck> acks) override {
+    std::vector<tunnel::CloseNotice>& notices = close_acks.emplace_back();
+    for (const tunnel::CloseAck& ack : acks) notices.push_back(ack.notice);
   }
   void SendLookup(const PacketHeader& header, Bytes packet) override {
     lookups.push_back({header, {packet.begin(), packet.end()}});
