@@ -15,4 +15,21 @@ namespace shardnat {
   asm volatile("");
 }
 
+// Starts loading the element of `key` in the hash map `map`, if it has one. The search itself can
+// miss, so the CPU overlaps several calls only in a loop that does little else.
+[[gnu::always_inline]] inline void PrefetchElement(const auto& map, const auto& key) {
+  const auto element = map.find(key);
+  if (element == map.end()) return;
+  PrefetchRange(&*element, sizeof(*element));
+  __builtin_prefetch(reinterpret_cast<const char*>(&*element + 1) - 1);
+}
+
+// Call it before an insertion. In a hash table that a burst has left large, every new key is a
+// cache miss.
+void ShrinkIfSparse(auto& table) {
+  constexpr size_t kMaxSlotsPerEntry = 16;
+  constexpr size_t kSpareEntryCount = 64;
+  if (table.capacity() > kMaxSlotsPerEntry * (table.size() + kSpareEntryCount)) table.rehash(0);
+}
+
 }  // namespace shardnat

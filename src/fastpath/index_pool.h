@@ -13,9 +13,13 @@ namespace shardnat::fastpath {
 class IndexPool {
  public:
   IndexPool(uint32_t table_size, uint32_t worker_index, uint32_t worker_count)
-      : first_(table_size / worker_count * worker_index),
+      : first_(GetFirstIndex(table_size, worker_index, worker_count)),
         next_unused_(first_),
         limit_(next_unused_ + table_size / worker_count) {}
+
+  static uint32_t GetFirstIndex(uint32_t table_size, uint32_t worker_index, uint32_t worker_count) {
+    return table_size / worker_count * worker_index;
+  }
 
   // The result of the next TakeIndex().
   std::optional<uint32_t> PeekIndex() const {

@@ -8,40 +8,27 @@
 namespace shardnat::fastpath {
 
 VmWriter::VmWriter(const TableSet& tables, uint32_t worker_index, Locator locate_vm)
-    : tables_(tables),
+    : VmRegistry(IndexPool::GetFirstIndex(tables.GetTable<VmEntry>().size(), worker_index,
+                                          tables.settings().worker_count)),
+      tables_(tables),
       entries_(tables.GetTable<VmEntry>()),
       indexes_(entries_.size(), worker_index, tables.settings().worker_count),
       locate_vm_(std::move(locate_vm)) {}
 
-std::optional<uint32_t> VmWriter::AddReference(VmId vm) {
-  auto usage = usages_.find(vm);
-  if (usage == usages_.end()) {
-    const std::optional<uint32_t> index = indexes_.PeekIndex();
-    if (!index || !tables_.ProvideEntry<VmEntry>(*index)) return std::nullopt;
-    indexes_.TakeIndex();
-    usage = usages_.emplace(vm, Usage{.index = *index}).first;
-    WriteLocation(vm, *index);
-  }
-  ++usage->second.reference_count;
-  return usage->second.index;
-}
-
-void VmWriter::RemoveReference(uint32_t vm_index) {
-  const auto usage = usages_.find(entries_[vm_index].location.GetWritten().attachment.vm);
-  SHARDNAT_CHECK(usage != usages_.end() && usage->second.index == vm_index);
-  if (--usage->second.reference_count > 0) return;
-  indexes_.FreeIndex(vm_index);
-  usages_.erase(usage);
+std::optional<uint32_t> VmWriter::TakeIndex(VmId vm) {
+  const std::optional<uint32_t> index = indexes_.PeekIndex();
+  if (!index || !tables_.ProvideEntry<VmEntry>(*index)) return std::nullopt;
+  indexes_.TakeIndex();
+  WriteLocation(vm, *index);
+  return index;
 }
 
 void VmWriter::RefreshVm(VmId vm) {
-  if (const auto usage = usages_.find(vm); usage != usages_.end()) {
-    WriteLocation(vm, usage->second.index);
-  }
+  if (const std::optional<uint32_t> index = FindIndex(vm)) WriteLocation(vm, *index);
 }
 
 void VmWriter::RefreshAllVms() {
-  for (const auto& [vm, usage] : usages_) WriteLocation(vm, usage.index);
+  for (const auto& [vm, index] : indexes()) WriteLocation(vm, index);
 }
 
 void VmWriter::SetRelay(Endpoint host, std::optional<Endpoint> relay) {

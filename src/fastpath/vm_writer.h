@@ -24,11 +24,6 @@ class VmWriter final : public nat::VmRegistry {
 
   VmWriter(const TableSet& tables, uint32_t worker_index, Locator locate_vm);
 
-  // Returns the index of the VM's entry, or nullopt if the table is full.
-  std::optional<uint32_t> AddReference(VmId vm) override;
-  void RemoveReference(uint32_t vm_index) override;
-  bool HasReference(VmId vm) const { return usages_.contains(vm); }
-
   // These ask the locator again: after a move or a detach, and after a change of keys.
   void RefreshVm(VmId vm);
   void RefreshAllVms();
@@ -45,16 +40,16 @@ class VmWriter final : public nat::VmRegistry {
   void CountPacket(uint32_t vm_index, Direction direction, size_t size, bool is_copy) {
     entries_[vm_index].GetTraffic(0).CountPacket(direction, size, is_copy);
   }
+  void PrefetchCounters(uint32_t vm_index) const override {
+    PrefetchRange(&entries_[vm_index].GetTraffic(0), 1);
+  }
   // Returns and clears the counts of some entries. Start with `cursor` 0, and call it again until
   // that is nullopt.
   std::vector<VmUsage> TakeUsage(std::optional<size_t>& cursor);
 
  private:
-  struct Usage {
-    uint32_t index = 0;
-    uint32_t reference_count = 0;
-  };
-
+  std::optional<uint32_t> TakeIndex(VmId vm) override;
+  void FreeIndex(uint32_t vm_index) override { indexes_.FreeIndex(vm_index); }
   void WriteLocation(VmId vm, uint32_t index);
   void WriteRelay(VmEntry& entry) const;
   // Moves the counts of `entry` to `taken_usage_`.
@@ -64,7 +59,6 @@ class VmWriter final : public nat::VmRegistry {
   std::span<VmEntry> entries_;
   IndexPool indexes_;
   Locator locate_vm_;
-  absl::flat_hash_map<VmId, Usage> usages_;
   absl::flat_hash_map<Endpoint, Endpoint> relays_;  // By host.
   std::vector<VmUsage> taken_usage_;                // Until the next TakeUsage().
   size_t scan_index_ = 0;

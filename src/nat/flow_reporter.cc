@@ -28,21 +28,24 @@ void FlowReporter::ReportEvent(Time now, FlowEvent::Kind kind, const Session& se
       endpoint, end_reason};
   ReportCommittedDeletions(now);
   // The owner has either revoked that Delete, or committed it before it reused the endpoint.
-  if (const auto previous = deletions_.extract(endpoint)) {
-    const bool is_revoked =
-        kind == FlowEvent::Kind::kActive && previous.mapped().event.flow == event.flow;
-    if (!is_revoked) ReportDeletion(now, previous.mapped());
+  if (const auto number = deletion_numbers_.find(endpoint); number != deletion_numbers_.end()) {
+    DeferredDeletion& previous = deletions_[number->second - first_deletion_number_];
+    deletion_numbers_.erase(number);
+    previous.is_settled = true;
+    const bool is_revoked = kind == FlowEvent::Kind::kActive && previous.event.flow == event.flow;
+    if (!is_revoked) ReportDeletion(now, previous);
   }
   if (kind != FlowEvent::Kind::kDeleted || is_owner || applied_position_ == 0) {
     return sink_->ReportFlowEvent(now, event);
   }
-  deletions_[endpoint] = {event, now, applied_position_};
-  deletion_positions_.emplace_back(endpoint, applied_position_);
+  ShrinkIfSparse(deletion_numbers_);
+  deletion_numbers_.emplace(endpoint, first_deletion_number_ + deletions_.size());
+  deletions_.push_back({event, now, applied_position_});
 }
 
 void FlowReporter::CommitAppliedRecords(uint64_t position) {
-  while (committed_deletion_count_ < deletion_positions_.size() &&
-         deletion_positions_[committed_deletion_count_].second <= position) {
+  while (committed_deletion_count_ < deletions_.size() &&
+         deletions_[committed_deletion_count_].position <= position) {
     ++committed_deletion_count_;
   }
 }
@@ -54,12 +57,12 @@ void FlowReporter::ReportDeletion(Time now, DeferredDeletion deletion) {
 
 void FlowReporter::ReportCommittedDeletions(Time now) {
   for (; committed_deletion_count_ > 0; --committed_deletion_count_) {
-    const auto [endpoint, position] = deletion_positions_.front();
-    deletion_positions_.pop_front();
-    const auto entry = deletions_.find(endpoint);
-    if (entry == deletions_.end() || entry->second.position != position) continue;
-    ReportDeletion(now, entry->second);
-    deletions_.erase(entry);
+    if (const DeferredDeletion& deletion = deletions_.front(); !deletion.is_settled) {
+      ReportDeletion(now, deletion);
+      deletion_numbers_.erase(deletion.event.public_endpoint);
+    }
+    deletions_.pop_front();
+    ++first_deletion_number_;
   }
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <deque>
-#include <utility>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
@@ -39,6 +38,7 @@ class FlowReporter {
     FlowEvent event;
     Time time;  // Of `event.age`.
     uint64_t position = 0;
+    bool is_settled = false;  // It has been reported or revoked.
   };
 
   void ReportDeletion(Time now, DeferredDeletion deletion);
@@ -54,10 +54,10 @@ class FlowReporter {
   Time next_coverage_report_time_;
 
   uint64_t applied_position_ = 0;
-  absl::flat_hash_map<Endpoint, DeferredDeletion> deletions_;
-  // Has every entry of `deletions_` in the order of the log, and some that were erased from it.
-  std::deque<std::pair<Endpoint, uint64_t>> deletion_positions_;
-  size_t committed_deletion_count_ = 0;  // At the front of `deletion_positions_`.
+  std::deque<DeferredDeletion> deletions_;  // In the order of the log.
+  uint32_t first_deletion_number_ = 0;      // Of the front of `deletions_`. It may wrap around.
+  size_t committed_deletion_count_ = 0;     // At the front of `deletions_`.
+  absl::flat_hash_map<Endpoint, uint32_t> deletion_numbers_;  // Of those that are not settled.
 };
 
 }  // namespace shardnat::nat

@@ -47,6 +47,7 @@ PortAllocator::PortAllocator(Arena& arena, const TableStorage& storage, const Se
       enabled_addresses_(ports.GetAddressCount()),
       hasher_(random),
       pool_(arena, ports),
+      candidates_(ports.GetAddressCount()),
       queue_(arena, storage, GetPlannedPortCount(ports)),
       served_ports_(ports.GetPortsPerAddress()),
       released_port_mask_(
@@ -59,6 +60,7 @@ void PortAllocator::AddPrefix(Arena& arena, Ipv4Prefix prefix) {
   const uint32_t first_index = ports_.GetAddressCount();
   ports_.AddPrefix(prefix);
   pool_.AddAddresses(arena, prefix.GetAddressCount());
+  candidates_.resize(ports_.GetAddressCount());
   for (uint32_t index = first_index; index < ports_.GetAddressCount(); ++index) {
     enabled_addresses_.push_back(index);
   }
@@ -115,16 +117,11 @@ uint32_t PortAllocator::FindPreferredPosition(std::span<const uint32_t> addresse
 }
 
 PortAllocator::Choice PortAllocator::ChoosePort(const packet::FlowKey& flow, VmId vm,
-                                                Random& random,
-                                                absl::FunctionRef<void(PortIndex)> prefetch,
-                                                uint32_t address_offset) const {
+                                                Random& random, uint32_t address_offset) const {
   const std::span<const uint32_t> addresses = GetUsableAddresses(flow.tenant);
   if (addresses.empty()) return {.refusal = PortRefusal::kExhausted};
   const uint32_t address_count = addresses.size();
   const uint32_t first_position = FindPreferredPosition(addresses, flow) + address_offset;
-  const PortIndex guess = pool_.GuessPort(addresses[first_position % address_count], random);
-  PrefetchState(guess);
-  prefetch(guess);
   const std::optional<PortIndex> own_port = FindOwnPort(flow, vm);
 
   const TenantUsage usage = GetTenantUsage(flow.tenant);
@@ -148,7 +145,8 @@ PortAllocator::Choice PortAllocator::ChoosePort(const packet::FlowKey& flow, VmI
     const uint32_t count = pool_.GetCount(PortState::kUnrestricted, address_index);
     if (is_dedicated ? count > 0
                      : held_count + usage.restricted_count < alpha_ * address_count * count) {
-      if (step == 0 && pool_.IsLongUnrestricted(guess)) return {guess};
+      const std::optional<Candidate>& candidate = candidates_[address_index];
+      if (candidate && pool_.IsLongUnrestricted(candidate->port)) return {candidate->port};
       return {pool_.DrawUnrestrictedPort(address_index, random)};
     }
     if (const auto port = FindRestrictedPort(address_index, flow.remote, probe_budget, random)) {
@@ -162,6 +160,26 @@ PortAllocator::Choice PortAllocator::ChoosePort(const packet::FlowKey& flow, VmI
   }
   const bool is_exhausted = is_dedicated || pool_.GetEnabledCount(PortState::kUnrestricted) == 0;
   return {.refusal = is_exhausted ? PortRefusal::kExhausted : PortRefusal::kFairShare};
+}
+
+void PortAllocator::DrawNextCandidate(PortIndex port, Random& random) {
+  const uint32_t address_index = ports_.GetAddressIndex(port);
+  std::optional<Candidate>& candidate = candidates_[address_index];
+  const PortIndex guess =
+      candidate ? candidate->next_guess : pool_.GuessPort(address_index, random);
+  candidate = {pool_.DrawNearbyFreePort(guess, random), pool_.GuessPort(address_index, random)};
+  PrefetchState(candidate->next_guess);
+}
+
+std::optional<PortIndex> PortAllocator::PrefetchChoice(const packet::FlowKey& flow, VmId vm) const {
+  PrefetchRange(&released_ports_[GetFingerprint(flow, vm) & released_port_mask_], 1);
+  const std::span<const uint32_t> addresses = GetUsableAddresses(flow.tenant);
+  if (addresses.empty()) return std::nullopt;
+  const auto& candidate = candidates_[addresses[FindPreferredPosition(addresses, flow)]];
+  if (!candidate) return std::nullopt;
+  PrefetchState(candidate->port);
+  PrefetchState(candidate->next_guess);
+  return candidate->port;
 }
 
 std::optional<PortIndex> PortAllocator::FindOwnPort(const packet::FlowKey& flow, VmId vm) const {

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
-#include "absl/functional/function_ref.h"
 #include "base/random.h"
 #include "nat/flow_hasher.h"
 #include "nat/port_pool.h"
@@ -89,17 +88,17 @@ class PortAllocator {
 
   // Returns the port that `flow` of `vm` recently released, or else a random eligible port, on the
   // same address for all flows between two hosts while that address has one. Changes nothing.
-  // Calls `prefetch` with the likely result before its own cache misses. The search starts
-  // `address_offset` addresses after the preferred one.
-  Choice ChoosePort(
-      const packet::FlowKey& flow, VmId vm, Random& random,
-      absl::FunctionRef<void(PortIndex)> prefetch = [](PortIndex) {},
-      uint32_t address_offset = 0) const;
+  // The search starts `address_offset` addresses after the preferred one.
+  Choice ChoosePort(const packet::FlowKey& flow, VmId vm, Random& random,
+                    uint32_t address_offset = 0) const;
+  // Each address has a candidate: a random port that ChoosePort() tries first, so that its cache
+  // lines can be loaded in advance. Call this after each choice of `port`. It replaces the
+  // candidate of that address.
+  void DrawNextCandidate(PortIndex port, Random& random);
 
-  void PrefetchChoice(const packet::FlowKey& flow, VmId vm) const {
-    PrefetchRange(&released_ports_[GetFingerprint(flow, vm) & released_port_mask_], 1);
-    tenant_usage_.prefetch(flow.tenant);
-  }
+  // Returns the likely result of ChoosePort().
+  std::optional<PortIndex> PrefetchChoice(const packet::FlowKey& flow, VmId vm) const;
+  void PrefetchTenant(TenantId tenant) const { PrefetchElement(tenant_usage_, tenant); }
   void PrefetchState(PortIndex port) const { pool_.PrefetchState(port); }
   void PrefetchQuarantine(PortIndex port) const {
     PrefetchState(port);
@@ -145,6 +144,11 @@ class PortAllocator {
     uint32_t fingerprint_high_bits;
   };
 
+  struct Candidate {
+    PortIndex port = 0;
+    PortIndex next_guess = 0;  // The next candidate is near it.
+  };
+
   uint64_t GetFingerprint(const packet::FlowKey& flow, VmId vm) const {
     return hasher_.HashFlow(flow) + ToNumber(vm);
   }
@@ -182,6 +186,7 @@ class PortAllocator {
   absl::flat_hash_map<TenantId, std::vector<uint32_t>> tenant_addresses_;
   FlowHasher hasher_;
   PortPool pool_;
+  std::vector<std::optional<Candidate>> candidates_;  // By address.
   QuarantineQueue queue_;
   mutable ServedPorts served_ports_;
   // The entries before this position are past `quarantine_`.

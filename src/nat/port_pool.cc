@@ -13,6 +13,12 @@ constexpr uint32_t kMinGenerationSizeDivisor = 256;
 constexpr int kMaxDrawCount = 24;
 constexpr int kMaxGuessCount = 6;
 
+// Returns the position of the set bit of `bits` that has `rank` lower ones.
+int SelectBit(uint64_t bits, uint32_t rank) {
+  for (; rank > 0; --rank) bits &= bits - 1;
+  return std::countr_zero(bits);
+}
+
 }  // namespace
 
 // An address's last block and group count the offsets past its last port as unrestricted. No valid
@@ -47,6 +53,10 @@ void PortPool::SetEnabled(uint32_t address_index, bool is_enabled) {
 uint64_t PortPool::Block::GetPortsInState(PortState state) const {
   return ((ToNumber(state) & 1) != 0 ? state_bits[0] : ~state_bits[0]) &
          ((ToNumber(state) & 2) != 0 ? state_bits[1] : ~state_bits[1]);
+}
+
+uint64_t PortPool::Block::GetLongUnrestrictedPorts() const {
+  return GetPortsInState(PortState::kUnrestricted) & ~recent_ports[0] & ~recent_ports[1];
 }
 
 PortState PortPool::GetState(PortIndex port) const {
@@ -99,16 +109,34 @@ PortIndex PortPool::SelectPort(PortState state, uint32_t address_index, uint32_t
   while (skip_ports(std::popcount(GetBlock(location).GetPortsInState(state)))) {
     location.offset += kPortsPerBlock;
   }
-  uint64_t ports = GetBlock(location).GetPortsInState(state);
-  for (; rank > 0; --rank) ports &= ports - 1;
-  return GetPort(location) + std::countr_zero(ports);
+  return GetPort(location) + SelectBit(GetBlock(location).GetPortsInState(state), rank);
+}
+
+std::optional<PortIndex> PortPool::DrawFromBlock(Location location, uint64_t ports,
+                                                 Random& random) const {
+  location.offset -= location.offset % kPortsPerBlock;
+  const uint32_t remaining_count = ports_per_address_ - location.offset;
+  if (remaining_count < kPortsPerBlock) ports &= (uint64_t{1} << remaining_count) - 1;
+  if (ports == 0) return std::nullopt;
+  return GetPort(location) + SelectBit(ports, random.DrawBelow(std::popcount(ports)));
+}
+
+PortIndex PortPool::DrawNearbyFreePort(PortIndex guess, Random& random) const {
+  const Location location = LocatePort(guess);
+  const Block& block = GetBlock(location);
+  if (const auto port = DrawFromBlock(location, block.GetLongUnrestrictedPorts(), random)) {
+    return *port;
+  }
+  return DrawFromBlock(location, block.GetPortsInState(PortState::kRestricted), random)
+      .value_or(guess);
 }
 
 PortIndex PortPool::DrawPort(PortState state, uint32_t address_index, Random& random) const {
-  // A guess is as uniform as a selection by rank, and reads only one block.
+  // Unlike a selection by rank, a guess reads only one block.
   for (int guess = 0; guess < kMaxGuessCount; ++guess) {
-    const PortIndex port = GuessPort(address_index, random);
-    if (GetState(port) == state) return port;
+    const Location location = LocatePort(GuessPort(address_index, random));
+    const auto port = DrawFromBlock(location, GetBlock(location).GetPortsInState(state), random);
+    if (port) return *port;
   }
   return SelectPort(state, address_index, random.DrawBelow(GetCount(state, address_index)));
 }
@@ -143,9 +171,7 @@ std::optional<PortIndex> PortPool::FindRestrictedPort(uint32_t address_index,
 
 bool PortPool::IsLongUnrestricted(PortIndex port) const {
   const Location location = LocatePort(port);
-  const Block& block = GetBlock(location);
-  return (block.GetPortsInState(PortState::kUnrestricted) & ~block.recent_ports[0] &
-          ~block.recent_ports[1] & location.GetMask()) != 0;
+  return (GetBlock(location).GetLongUnrestrictedPorts() & location.GetMask()) != 0;
 }
 
 }  // namespace shardnat::nat

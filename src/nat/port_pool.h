@@ -51,6 +51,9 @@ class PortPool {
     return address_index * ports_per_address_ +
            static_cast<uint32_t>(random.DrawBelow(ports_per_address_));
   }
+  // Returns a random port in the cache line of `guess` for which IsLongUnrestricted() is true.
+  // Without one it returns a restricted port from there, and without that `guess`.
+  PortIndex DrawNearbyFreePort(PortIndex guess, Random& random) const;
   // Returns a random port in `state`, of an address that has one.
   PortIndex DrawPort(PortState state, uint32_t address_index, Random& random) const;
   // The same for kUnrestricted, but it avoids those that became unrestricted last: endpoints whose
@@ -71,6 +74,7 @@ class PortPool {
   // Each word has one bit for each of the block's ports.
   struct Block {
     uint64_t GetPortsInState(PortState state) const;
+    uint64_t GetLongUnrestrictedPorts() const;
 
     std::array<uint64_t, 2> state_bits;  // The low and the high bit of the PortState.
     // The ports that became unrestricted in the address's last even and last odd generation.
@@ -107,6 +111,8 @@ class PortPool {
   size_t GetGroupIndex(Location location) const {
     return location.address_index * groups_per_address_ + location.offset / kPortsPerGroup;
   }
+  // Returns a random port of the block of `location` whose bit is set in `ports`, if there is one.
+  std::optional<PortIndex> DrawFromBlock(Location location, uint64_t ports, Random& random) const;
   void MarkRecent(Location location);
 
   uint32_t ports_per_address_;

@@ -35,15 +35,15 @@ void RecordApplier::AwaitAppliedCommit(Session& session) {
 
 void RecordApplier::PrefetchRecords(std::span<const Bytes> records) const {
   const PortSpace& ports = table_.GetPortSpace();
+  PrefetchBatch<std::pair<VmId, TenantId>> added_owners;
   PrefetchBatch<SessionId> removed_ids;
   const auto add_entry = [&]<typename Entry>(const Entry& entry) {
     if constexpr (requires { entry.binding; }) {
       const Endpoint endpoint = entry.binding.public_endpoint;
       table_.PrefetchSession(entry.binding.id);
       table_.PrefetchFlow(entry.binding.flow);
-      table_.PrefetchVm(entry.binding.vm);
       table_.PrefetchEndpoint(endpoint);
-      table_.PrefetchVm(entry.binding.vm);
+      added_owners.emplace_back(entry.binding.vm, entry.binding.flow.tenant);
       if (ports.Contains(endpoint)) table_.ports().PrefetchState(ports.ToIndex(endpoint));
     } else if constexpr (std::is_same_v<Entry, UpdateRecord>) {
       table_.PrefetchSession(entry.id);
@@ -58,7 +58,8 @@ void RecordApplier::PrefetchRecords(std::span<const Bytes> records) const {
   for (Bytes bytes : records) {
     while (!bytes.empty() && DecodeRecord(bytes, add_entry).ok()) continue;
   }
-
+  for (const auto& [vm, tenant] : added_owners) table_.PrefetchVm(vm);
+  for (const auto& [vm, tenant] : added_owners) table_.ports().PrefetchTenant(tenant);
   table_.PrefetchRemovals(removed_ids);
 }
 

@@ -13,6 +13,16 @@ namespace {
 constexpr int kPreferredAddressDrawCount = 16;
 constexpr int kMaxPortDrawCount = 32;
 
+PrefetchBatch<SessionId> ListCommittedIds(
+    const std::deque<SessionLogger::UncommittedChange>& changes, uint64_t commit_index) {
+  PrefetchBatch<SessionId> ids;
+  for (const SessionLogger::UncommittedChange& change : changes) {
+    if (change.log_index > commit_index) break;
+    ids.push_back(change.id);
+  }
+  return ids;
+}
+
 }  // namespace
 
 SessionLogger::SessionLogger(SessionTable& table, SessionDelegate& delegate, Random random)
@@ -59,16 +69,17 @@ SessionLogger::CreateResult SessionLogger::Create(Time now, const packet::FlowKe
   for (int count = 0; count < kMaxPortDrawCount; ++count) {
     const PortAllocator::Choice choice = table_.ports().ChoosePort(
         flow, vm, random_,
-        [this](PortIndex port) { table_.PrefetchEndpoint(table_.GetPortSpace().ToEndpoint(port)); },
         /*address_offset=*/std::max(0, count + 1 - kPreferredAddressDrawCount));
     if (choice.refusal != PortRefusal::kNone) return {.refusal = choice.refusal};
     const Endpoint public_endpoint = table_.GetPortSpace().ToEndpoint(choice.port);
+    table_.PrefetchEndpoint(public_endpoint);  // It is not always the one that was prefetched.
+    table_.ports().DrawNextCandidate(choice.port, random_);
     if (is_withheld(public_endpoint)) continue;
     const CreateRecord record{{table_.ChooseId(), public_endpoint, flow, vm, referrer},
                               connection_number};
     Session* session = table_.AddSession(now, record, SessionStatus::kPending);
     if (session == nullptr) break;
-    if (table_.CountSessions(vm) == 1) delegate_.HandleFirstSession(vm);
+    if (table_.IsOnlySessionOfVm(*session)) delegate_.HandleFirstSession(vm);
     uncommitted_creates_.push_back({LogRecord(record), record.binding.id});
     return {session};
   }
@@ -188,11 +199,7 @@ void SessionLogger::HandleCommit(Time now, uint64_t commit_index) {
   commit_index_ = commit_index;
   checkpoints_.HandleCommit(commit_index);
   CommitNumbers(now, commit_index);
-  while (!uncommitted_creates_.empty() && uncommitted_creates_.front().log_index <= commit_index) {
-    Session& session = *table_.GetSession(uncommitted_creates_.front().id);
-    uncommitted_creates_.pop_front();
-    CommitCreate(now, session);
-  }
+  CommitCreates(now, commit_index);
   CommitDeletes(now, commit_index);
 }
 
@@ -208,6 +215,17 @@ void SessionLogger::CommitNumbers(Time now, uint64_t commit_index) {
   }
 }
 
+void SessionLogger::CommitCreates(Time now, uint64_t commit_index) {
+  const PrefetchBatch<SessionId> ids = ListCommittedIds(uncommitted_creates_, commit_index);
+  for (const SessionId id : ids) table_.PrefetchSession(id);
+  for (const SessionId id : ids)
+    table_.pool().vms().PrefetchCounters(table_.GetSession(id)->vm_index);
+  for (const SessionId id : ids) {
+    uncommitted_creates_.pop_front();
+    CommitCreate(now, *table_.GetSession(id));
+  }
+}
+
 void SessionLogger::CommitCreate(Time now, Session& session) {
   if (session.status == SessionStatus::kDeleting) return;
   const bool is_new = session.status == SessionStatus::kPending;
@@ -215,15 +233,11 @@ void SessionLogger::CommitCreate(Time now, Session& session) {
   table_.PublishSession(session);
   table_.ReportFlowEvent(now, is_new ? FlowEvent::Kind::kCreated : FlowEvent::Kind::kActive,
                          session);
-  delegate_.HandleSessionConfirmed(now, session);
+  delegate_.HandleSessionConfirmed(now, session, is_new);
 }
 
 void SessionLogger::CommitDeletes(Time now, uint64_t commit_index) {
-  PrefetchBatch<SessionId> ids;
-  for (const UncommittedChange& change : uncommitted_deletes_) {
-    if (change.log_index > commit_index) break;
-    ids.push_back(change.id);
-  }
+  const PrefetchBatch<SessionId> ids = ListCommittedIds(uncommitted_deletes_, commit_index);
   table_.PrefetchRemovals(ids);
   for (const SessionId id : ids) {
     uncommitted_deletes_.pop_front();

@@ -85,6 +85,7 @@ class SessionLogger {
   UpdateRecord DescribeUpdate(Time now, const Session& session) const;
   void MarkEnded(Time now, Session& session);
   void CommitNumbers(Time now, uint64_t commit_index);
+  void CommitCreates(Time now, uint64_t commit_index);
   void CommitCreate(Time now, Session& session);
   void CommitDeletes(Time now, uint64_t commit_index);
 

@@ -10,21 +10,12 @@
 #include "nat/saved_memory.h"
 #include "nat/session.h"
 #include "nat/session_index.h"
+#include "nat/vm_registry.h"
 
 namespace shardnat::nat {
 
 // A table takes entries in pages, each for this many consecutive ids.
 inline constexpr uint32_t kSessionsPerPage = 64;
-
-// Gives each VM that has a session an index, under which the fast path finds the VM's location.
-class VmRegistry {
- public:
-  virtual ~VmRegistry() = default;
-  // Returns nullopt if there is no room.
-  virtual std::optional<uint32_t> AddReference(VmId vm) = 0;
-  virtual void RemoveReference(uint32_t vm_index) = 0;
-  virtual bool HasRoom() const = 0;
-};
 
 // The arrays that all workers of a shard share with its fast path. They start as zero bytes.
 struct SessionMemory {

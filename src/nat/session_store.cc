@@ -21,15 +21,33 @@ SessionStore::~SessionStore() {
 }
 
 uint32_t SessionStore::CountSessions(VmId vm) const {
-  const auto usage = vms_.find(vm);
-  return usage == vms_.end() ? 0 : usage->second.session_count;
+  const std::optional<uint32_t> index = pool_.vms().FindIndex(vm);
+  return index ? GetVmCount(*index) : 0;
 }
 
 std::vector<VmId> SessionStore::ListVms() const {
+  const VmRegistry& registry = pool_.vms();
   std::vector<VmId> vms;
-  vms.reserve(vms_.size());
-  for (const auto& [vm, usage] : vms_) vms.push_back(vm);
+  for (uint32_t offset = 0; offset < vm_counts_.size(); ++offset) {
+    if (vm_counts_[offset] > 0) vms.push_back(registry.GetVm(registry.first_index() + offset));
+  }
   return vms;
+}
+
+std::optional<uint32_t> SessionStore::AddVmSession(VmId vm) {
+  VmRegistry& registry = pool_.vms();
+  std::optional<uint32_t> index = registry.FindIndex(vm);
+  if (!index || GetVmCount(*index) == 0) index = registry.AddReference(vm);
+  if (!index) return std::nullopt;
+  const uint32_t offset = *index - registry.first_index();
+  if (offset >= vm_counts_.size()) vm_counts_.resize(offset + 1);
+  ++vm_counts_[offset];
+  return index;
+}
+
+void SessionStore::RemoveVmSession(uint32_t vm_index) {
+  VmRegistry& registry = pool_.vms();
+  if (--vm_counts_[vm_index - registry.first_index()] == 0) registry.RemoveReference(vm_index);
 }
 
 void SessionStore::PrefetchFlowSession(const packet::FlowKey& flow) const {
@@ -63,23 +81,15 @@ SessionId SessionStore::ChooseId() {
 
 Session* SessionStore::InsertSession(SessionId id, Session session) {
   SHARDNAT_CHECK(id != 0 && id < kSessionIdLimit && GetSession(id) == nullptr);
-  auto usage = vms_.find(session.vm);
-  if (usage == vms_.end()) {
-    const std::optional<uint32_t> vm_index = pool_.vms().AddReference(session.vm);
-    if (!vm_index) return nullptr;
-    usage = vms_.emplace(session.vm, VmUsage{*vm_index}).first;
-  }
+  const std::optional<uint32_t> vm_index = AddVmSession(session.vm);
+  if (!vm_index) return nullptr;
   session.table = table_id_;
-  session.vm_index = usage->second.vm_index;
+  session.vm_index = *vm_index;
   if (id / kSessionsPerPage >= pages_.size()) pages_.resize(id / kSessionsPerPage + 1);
   if (!TryFillEntry(pages_[id / kSessionsPerPage], id, session)) {
-    if (usage->second.session_count == 0) {
-      pool_.vms().RemoveReference(session.vm_index);
-      vms_.erase(usage);
-    }
+    RemoveVmSession(*vm_index);
     return nullptr;
   }
-  ++usage->second.session_count;
   storage_.header().session_count.Store(++session_count_);
   UpdateCharge();
   id_limit_ = std::max(id_limit_, id + 1);
@@ -99,14 +109,11 @@ bool SessionStore::TryFillEntry(Page& page, SessionId id, const Session& session
 void SessionStore::EraseSession(Session& session) {
   SHARDNAT_CHECK(session.table == table_id_);
   const SessionId id = GetId(session);
-  const auto usage = vms_.find(session.vm);
+  const uint32_t vm_index = session.vm_index;
   udp_address_index_.EraseSession(session);
   pool_.ClearEntry(session);
   // After the entry, because the fast path relies on its version for the VM's too.
-  if (--usage->second.session_count == 0) {
-    pool_.vms().RemoveReference(usage->second.vm_index);
-    vms_.erase(usage);
-  }
+  RemoveVmSession(vm_index);
   Page& page = pages_[id / kSessionsPerPage];
   page.used_mask &= ~GetMask(id);
   FreePageIfEmpty(page);

@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <vector>
 
-#include "absl/container/flat_hash_map.h"
 #include "nat/session_pool.h"
 #include "nat/udp_address_index.h"
 
@@ -29,11 +28,16 @@ class SessionStore {
     return pool_.GetFlowKey(table_id_, flow).GetHash();
   }
 
-  // These three return the session in any status, or null.
+  // These return the session in any status, or null.
   Session* FindByFlow(const packet::FlowKey& flow) const {
     return pool_.FindEntry(pool_.GetFlowKey(table_id_, flow), [&](const Session& session) {
       return session.table == table_id_ && session.GetFlow() == flow;
     });
+  }
+  // It needs no bucket if the session has `likely_id`, which may be any number.
+  Session* FindByFlow(const packet::FlowKey& flow, SessionId likely_id) const {
+    Session* session = GetSession(likely_id);
+    return session != nullptr && session->GetFlow() == flow ? session : FindByFlow(flow);
   }
   Session* FindByPublicEndpoint(Endpoint endpoint) const {
     return pool_.FindEntry(pool_.GetEndpointKey(table_id_, endpoint), [&](const Session& session) {
@@ -51,6 +55,7 @@ class SessionStore {
   // Sessions in any status.
   uint32_t GetSessionCount() const { return session_count_; }
   uint32_t CountSessions(VmId vm) const;
+  bool IsOnlySessionOfVm(const Session& session) const { return GetVmCount(session.vm_index) == 1; }
   std::vector<VmId> ListVms() const;  // Those that have a session, in any order.
   // Every session's id is below this limit, which never decreases.
   SessionId GetIdLimit() const { return id_limit_; }
@@ -70,7 +75,14 @@ class SessionStore {
   void PrefetchEndpoint(Endpoint public_endpoint) const {
     pool_.PrefetchBucket(pool_.GetEndpointKey(table_id_, public_endpoint));
   }
-  void PrefetchVm(VmId vm) const { vms_.prefetch(vm); }
+  // These load the count of a VM's sessions. The first is subject to PrefetchElement()'s rule.
+  void PrefetchVm(VmId vm) const {
+    if (const std::optional<uint32_t> index = pool_.vms().FindIndex(vm)) PrefetchVmCount(*index);
+  }
+  void PrefetchVmCount(uint32_t vm_index) const {
+    const uint32_t offset = vm_index - pool_.vms().first_index();
+    if (offset < vm_counts_.size()) PrefetchRange(&vm_counts_[offset], 1);
+  }
   // These load an entry. `id` need not be in use.
   void PrefetchFlowSession(const packet::FlowKey& flow) const;
   void PrefetchSession(SessionId id) const;
@@ -96,12 +108,15 @@ class SessionStore {
     Session* entries = nullptr;  // Null if and only if `used_mask` is 0.
     uint64_t used_mask = 0;
   };
-  struct VmUsage {
-    uint32_t vm_index = 0;
-    uint32_t session_count = 0;
-  };
 
   static constexpr uint64_t GetMask(SessionId id) { return uint64_t{1} << id % kSessionsPerPage; }
+  uint32_t GetVmCount(uint32_t vm_index) const {
+    const uint32_t offset = vm_index - pool_.vms().first_index();
+    return offset < vm_counts_.size() ? vm_counts_[offset] : 0;
+  }
+  // Counts a session of `vm`, and returns the VM's index, or nullopt if there is no room.
+  std::optional<uint32_t> AddVmSession(VmId vm);
+  void RemoveVmSession(uint32_t vm_index);
   bool TryFillEntry(Page& page, SessionId id, const Session& session);
   void FreePageIfEmpty(Page& page);
   void UpdateCharge();
@@ -110,7 +125,8 @@ class SessionStore {
   const TableId table_id_;
   const TableStorage storage_{pool_.blocks(), table_id_};
   std::vector<Page> pages_{1};  // They cover `id_limit_`.
-  absl::flat_hash_map<VmId, VmUsage> vms_;
+  // From VmRegistry::first_index(). Each count other than 0 holds a reference.
+  std::vector<uint32_t> vm_counts_;
   UdpAddressIndex udp_address_index_;
   SessionId id_limit_ = 1;
   SessionId next_id_ = 1;  // Where ChooseId() continues.

@@ -162,16 +162,23 @@ Time SessionTable::EndDueQuarantines(Time now) {
 }
 
 void SessionTable::PrefetchRemovals(std::span<const SessionId> ids) const {
-  for (const SessionId id : ids) PrefetchSession(id);
+  PrefetchBatch<const Session*> sessions;
   for (const SessionId id : ids) {
     const Session* session = GetSession(id);
     if (session == nullptr) continue;
+    PrefetchRange(session, sizeof(*session));
+    sessions.push_back(session);
+  }
+  for (const Session* session : sessions) {
     const PortIndex port = GetPortSpace().ToIndex(session->GetPublicEndpoint());
     PrefetchFlow(session->GetFlow());
-    PrefetchVm(session->vm);
+    PrefetchVmCount(session->vm_index);
     PrefetchEndpoint(session->GetPublicEndpoint());
     ports_.PrefetchRelease(port, session->GetFlow(), session->vm);
   }
+  for (const Session* session : sessions) ports_.PrefetchTenant(session->tenant);
+  if (!is_owned_) return;
+  for (const Session* session : sessions) delegate_.PrefetchTenant(session->tenant);
 }
 
 SnapshotStartRecord SessionTable::DescribeSnapshotStart() const {

@@ -34,8 +34,11 @@ class SessionDelegate {
   virtual uint64_t AppendRecord(Bytes record) = 0;
   // Precedes the Create record of a session of `vm` if `vm` has no other session.
   virtual void HandleFirstSession(VmId /*vm*/) {}
-  // A commit has made `session` live. May modify the table.
-  virtual void HandleSessionConfirmed(Time now, Session& session) = 0;
+  // A commit has made `session` live. The calls with `is_new` are for the results of this owner's
+  // SessionLogger::Create(), in their order. May modify the table.
+  virtual void HandleSessionConfirmed(Time now, Session& session, bool is_new) = 0;
+  // Starts loading what HandleSessionRemoved() reads for a session of `tenant`.
+  virtual void PrefetchTenant(TenantId /*tenant*/) const {}
   // A session of `tenant` has got Session::has_ended. Called only as owner.
   virtual void HandleSessionEnded(TenantId /*tenant*/) {}
   // Called in every role, with a copy of a session that is gone and the id that it had. May modify
@@ -107,6 +110,11 @@ class SessionTable : public SessionStore {
     return EraseSomeSessions() && ports_.ReleaseMemoryStep() && arena_.ReleaseMemoryStep();
   }
 
+  // Starts loading the port that SessionLogger::Create() will probably choose.
+  void PrefetchPortChoice(const packet::FlowKey& flow, VmId vm) const {
+    const std::optional<PortIndex> port = ports_.PrefetchChoice(flow, vm);
+    if (port) PrefetchEndpoint(GetPortSpace().ToEndpoint(*port));
+  }
   // Overlaps the cache misses of RemoveSession().
   void PrefetchRemovals(std::span<const SessionId> ids) const;
 

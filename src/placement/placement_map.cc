@@ -104,6 +104,10 @@ Bucket PlacementMap::GetBucket(TenantId tenant, Ipv4Address inside_address,
   return uint64_t{Load32(hash.data())} * bucket_count() >> 32;
 }
 
+void PlacementMap::PrefetchHome(Bucket bucket) const {
+  __builtin_prefetch(&contents_.homes[bucket]);
+}
+
 bool PlacementMap::IsHome(SliceId slice) const {
   return std::ranges::find(contents_.homes, slice) != contents_.homes.end();
 }

@@ -68,6 +68,7 @@ class PlacementMap {
 
   Bucket GetBucket(TenantId tenant, Ipv4Address inside_address, Ipv4Address remote_address) const;
   SliceId GetHome(Bucket bucket) const { return contents_.homes[bucket]; }
+  void PrefetchHome(Bucket bucket) const;
   // Whether `slice` is the home of any bucket. Linear in the number of buckets.
   bool IsHome(SliceId slice) const;
   // Sorted by id.

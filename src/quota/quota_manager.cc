@@ -95,9 +95,9 @@ void QuotaManager::ApplyPendingLimits() {
     }
     if (new_limits.new_flows_per_second != tenant.limits.new_flows_per_second) {
       const uint64_t rate = std::min(new_limits.new_flows_per_second.value_or(0), kMaxRate);
-      tenant.rate_account = rate == 0 ? std::nullopt : std::optional(RateAccount(id, rate));
+      tenant.rate_account = rate == 0 ? nullptr : std::make_unique<RateAccount>(id, rate);
       if (tenant.ledger_bucket) delegate_.SetBucketFullTime(id, Time::min());
-      tenant.ledger_bucket = rate == 0 ? std::nullopt : std::optional(RateLimiter(rate));
+      tenant.ledger_bucket = rate == 0 ? nullptr : std::make_unique<RateLimiter>(rate);
     }
     tenant.limits = new_limits;
   }
@@ -138,12 +138,12 @@ Verdict QuotaManager::CheckNewFlow(Time now, TenantId id) const {
   const auto found = tenants_.find(id);
   if (found == tenants_.end()) return Verdict::kAllowed;
   const Tenant& tenant = found->second;
-  const std::optional<RateAccount>& rate = tenant.rate_account;
-  if (tenant.limits.new_flows_per_second && (!rate || rate->IsExhausted(now))) {
+  const RateAccount* rate = tenant.rate_account.get();
+  if (tenant.limits.new_flows_per_second && (rate == nullptr || rate->IsExhausted(now))) {
     return Verdict::kRateExceeded;
   }
   const Verdict rate_verdict =
-      rate && !rate->HasToken() ? Verdict::kNeedsRateToken : Verdict::kAllowed;
+      rate != nullptr && !rate->HasToken() ? Verdict::kNeedsRateToken : Verdict::kAllowed;
   if (!tenant.account) return rate_verdict;
   const uint32_t session_count = delegate_.GetSessionCount(id);
   if (session_count >= tenant.limits.session_cap) return Verdict::kCapReached;

@@ -2,12 +2,14 @@
 
 #include <cstdint>
 #include <deque>
+#include <memory>
 #include <optional>
 #include <utility>
 
 #include "absl/container/btree_map.h"
 #include "absl/container/btree_set.h"
 #include "absl/container/flat_hash_map.h"
+#include "base/prefetch.h"
 #include "quota/account.h"
 #include "quota/ledger.h"
 #include "quota/ledger_ring.h"
@@ -73,6 +75,7 @@ class QuotaManager {
   // has a buddy, so that it does not lengthen the stall of a takeover.
   void SetLimits(LimitsByTenant limits);
 
+  void PrefetchTenant(TenantId id) const { PrefetchElement(tenants_, id); }
   Verdict CheckNewFlow(Time now, TenantId id) const;
   // The following three are called after the change that they name.
   void RecordNewSession(Time now, TenantId id);
@@ -89,8 +92,9 @@ class QuotaManager {
     Limits limits;
     std::optional<Account> account;
     Time refusal_end_time = Time::min();
-    std::optional<RateAccount> rate_account;   // Absent also for a rate of 0.
-    std::optional<RateLimiter> ledger_bucket;  // Used only on the ledger's slice.
+    // Every admission loads the whole struct, and few tenants have a rate.
+    std::unique_ptr<RateAccount> rate_account;   // Null also for a rate of 0.
+    std::unique_ptr<RateLimiter> ledger_bucket;  // Used only on the ledger's slice.
   };
 
   bool IsAwaitingFirstBuddy() const;

@@ -3,7 +3,6 @@
 #include "base/check.h"
 #include "fastpath/shard_writer.h"
 #include "fastpath/table_reader.h"
-#include "shard/datagram_flows.h"
 #include "shard/uplink_monitor.h"
 #include "tunnel/keys.h"
 #include "wire/records.h"
@@ -106,23 +105,7 @@ void DataPath::HandleDatagram(Time now, Time arrival_time, Bytes datagram) {
 }
 
 void DataPath::PrefetchDatagrams(std::span<const Bytes> datagrams) const {
-  nat::PrefetchBatch<std::pair<const nat::SessionTable*, packet::FlowKey>> closed_flows;
-  for (const Bytes datagram : datagrams) {
-    const auto header = tunnel::ReadHeader<tunnel::AttachedHeader>(datagram);
-    const nat::SessionTable* table = header ? handler_.FindSessions(header->hop.slice) : nullptr;
-    if (table == nullptr) continue;
-    const VmId vm = header->attachment.vm;
-    const bool is_packet = header->hop.type == tunnel::Type::kOutbound;
-    vms_.PrefetchVm(vm);
-    VisitLikelyFlows(*header, datagram, [&](const packet::FlowKey& flow) {
-      table->PrefetchFlow(flow);
-      if (!is_packet) return static_cast<void>(closed_flows.emplace_back(table, flow));
-      table->PrefetchVm(vm);
-      table->ports().PrefetchChoice(flow, vm);
-    });
-  }
-  // The buckets have arrived meanwhile.
-  for (const auto& [table, flow] : closed_flows) table->PrefetchFlowSession(flow);
+  shard::PrefetchDatagrams(datagrams, vms_, [&](SliceId id) { return handler_.FindSlice(id); });
 }
 
 bool DataPath::ReadFirstPackets(Time now, InputState input_state, FirstPacketReader read) {

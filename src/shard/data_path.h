@@ -8,6 +8,7 @@
 #include "replication/environment.h"
 #include "shard/close_ack_sender.h"
 #include "shard/credit_issuer.h"
+#include "shard/datagram_prefetch.h"
 #include "shard/packet_input.h"
 #include "store/cluster_state.h"
 
@@ -32,7 +33,7 @@ class DataPath {
     // See VmDirectory::ChangeHandler.
     virtual void HandleVmChange(VmId /*vm*/) {}
     // Only for prefetching. Null if the slice is not hosted.
-    virtual const nat::SessionTable* FindSessions(SliceId /*id*/) const { return nullptr; }
+    virtual const slice::Slice* FindSlice(SliceId /*id*/) const { return nullptr; }
   };
 
   // The references must outlive the object.

@@ -59,9 +59,9 @@ void ShardWorker::ReceiveFromFastPath(Time now, absl::FunctionRef<void(Time, Dat
   read(now, context_.data_path);
 }
 
-const nat::SessionTable* ShardWorker::FindSessions(SliceId id) const {
+const slice::Slice* ShardWorker::FindSlice(SliceId id) const {
   const HostedSlice* slice = FindHostedSlice(id);
-  return slice != nullptr ? &slice->slice().sessions() : nullptr;
+  return slice != nullptr ? &slice->slice() : nullptr;
 }
 
 void ShardWorker::HandleInput(const SliceInput& input) {

@@ -76,7 +76,7 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler, private Da
   void OnLinkChange(Time now, wire::Link& link) override;
   void HandleInput(const SliceInput& input) override;
   void HandleVmChange(VmId vm) override;
-  const nat::SessionTable* FindSessions(SliceId id) const override;
+  const slice::Slice* FindSlice(SliceId id) const override;
 
   void RequestControlStep() { control_time_ = Time::min(); }
   // These three return the time of their next call.

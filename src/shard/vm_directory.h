@@ -7,6 +7,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/functional/function_ref.h"
+#include "base/prefetch.h"
 #include "fastpath/tables.h"
 #include "nat/detach_history.h"
 #include "store/vm_records.h"
@@ -35,8 +36,8 @@ class VmDirectory {
   // Not `is_known` unless the attachment's cluster key is one of keys().
   fastpath::VmLocation MakeLocation(const tunnel::AttachmentId& attachment,
                                     Ipv4Address inside_address) const;
-  // Starts loading what the other methods read for `vm`.
-  void PrefetchVm(VmId vm) const { entries_.prefetch(vm); }
+  // Starts loading what the other methods read for `vm`. See PrefetchElement().
+  void PrefetchVm(VmId vm) const { PrefetchElement(entries_, vm); }
   // Returns a default value if the VM has no attachment.
   fastpath::VmLocation Locate(VmId vm) const;
   // Whether the VM's location is one that the store lacks, so that other shards may not have it.

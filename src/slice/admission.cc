@@ -126,10 +126,10 @@ void Admission::CreateSession(Time now, const TransitPacket& packet) {
                          must_refer ? Refusal::kDedicatedPortsExhausted : Refusal::kPortsExhausted);
     return;
   }
-  new_session_ids_.insert(sessions_.GetId(*session));
-  queues_.PushPacket(now, {WaitCause::kSessionCommit, sessions_.GetId(*session)}, packet);
-  if (session->protocol == packet::Protocol::kUdp)
-    sessions_.publisher().HoldSession(sessions_.GetId(*session));
+  const nat::SessionId id = sessions_.GetId(*session);
+  queues_.PushPacket(now, {WaitCause::kCreateCommit},
+                     {packet.view, packet.header, packet.direction, id});
+  if (session->protocol == packet::Protocol::kUdp) sessions_.publisher().HoldSession(id);
   quotas_.RecordNewSession(now, session->tenant);
   context_.activity.Add(Activity::kSessionCreated);
 }

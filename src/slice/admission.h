@@ -3,7 +3,6 @@
 #include <optional>
 
 #include "absl/container/btree_map.h"
-#include "absl/container/flat_hash_set.h"
 #include "base/node_core.h"
 #include "nat/session_table.h"
 #include "quota/quota_manager.h"
@@ -35,11 +34,14 @@ class Admission : private quota::QuotaDelegate {
 
   quota::QuotaManager& quotas() { return quotas_; }
 
-  // If it creates a session, `packet` waits in that session's kSessionCommit queue. The flow
+  // If it creates a session, `packet` waits in the kCreateCommit queue. The flow
   // may have a live session with nat::Session::has_ended, which it then revives.
   void AdmitPacket(Time now, const TransitPacket& packet);
-  // Returns true once for a session that AdmitPacket() has created.
-  bool TakeNewSession(nat::SessionId id) { return new_session_ids_.erase(id) > 0; }
+  // Starts loading what an admission and a session's end read for `tenant`.
+  void PrefetchTenant(TenantId tenant) const {
+    quotas_.PrefetchTenant(tenant);
+    queues_.PrefetchTenant(tenant);
+  }
   // Refuses `packet`, which was removed from a kAdmission queue at its timeout.
   void RefuseExpiredPacket(Time now, const TransitPacket& packet);
   void HandleCommit(Time now, replication::LogIndex commit_index);
@@ -103,7 +105,6 @@ class Admission : private quota::QuotaDelegate {
 
   // Includes every tenant with a waiting packet.
   absl::btree_map<TenantId, Backlog> waiting_tenants_;
-  absl::flat_hash_set<nat::SessionId> new_session_ids_;
   Time next_retry_time_ = kNever;
   TenantId last_served_tenant_{};
   bool is_retrying_ = false;  // The packet in AdmitPacket() has had its turn in the queue.

@@ -181,33 +181,39 @@ void Ownership::HandleCommit(Time now, replication::LogIndex commit_index) {
   }
 }
 
-void Ownership::HandleSessionConfirmed(Time now, nat::Session& session) {
-  const QueueKey key{WaitCause::kSessionCommit, sessions_.GetId(session)};
-  sessions_.publisher().ReleaseSession(key.id);
-  const auto try_refuse_packet = [this](Time release_time, const TransitPacket& packet) {
-    // If it expired on its way out, nothing would count it as refused.
-    const Duration max_age = context_.settings.first_packet_timeout - kOutputAllowance;
-    if (!packet.header.history.IsExpired(release_time, max_age) ||
-        !emitter_.IsFirstPacket(packet)) {
-      return false;
-    }
-    context_.CountRefusal(packet.GetFlow(), Refusal::kBuddyUnreachable);
-    return true;
+bool Ownership::TryRefuseLatePacket(Time now, const TransitPacket& packet) {
+  // If it expired on its way out, nothing would count it as refused.
+  const Duration max_age = context_.settings.first_packet_timeout - kOutputAllowance;
+  if (!packet.header.history.IsExpired(now, max_age) || !emitter_.IsFirstPacket(packet)) {
+    return false;
+  }
+  context_.CountRefusal(packet.GetFlow(), Refusal::kBuddyUnreachable);
+  return true;
+}
+
+bool Ownership::RefuseLatePackets(Time now, QueueKey key, nat::SessionId id) {
+  while (const WaitingPacket* front = queues_.GetFront(key)) {
+    if (front->packet.likely_session != id) return false;
+    if (!TryRefuseLatePacket(now, front->packet)) return true;
+    queues_.PopPacket(key, [](const TransitPacket&) {});
+  }
+  return false;
+}
+
+void Ownership::HandleSessionConfirmed(Time now, nat::Session& session, bool is_new) {
+  const nat::SessionId id = sessions_.GetId(session);
+  const QueueKey key{WaitCause::kSessionCommit, id};
+  sessions_.publisher().ReleaseSession(id);
+  const WaitQueues::ReleaseHandler handle = [this](Time release_time, TransitPacket& packet) {
+    if (!TryRefuseLatePacket(release_time, packet)) ProcessPacket(release_time, packet);
   };
   // A new session ends if all of its packets are refused. A restored one may have a live flow.
-  if (admission_.TakeNewSession(key.id)) {
-    while (queues_.GetCount(key) > 0 && try_refuse_packet(now, queues_.GetFront(key)->packet)) {
-      queues_.PopPacket(key, [](const TransitPacket&) {});
-    }
-    if (queues_.GetCount(key) == 0) {
-      return table_.nat().logger().Delete(session, nat::EndReason::kAbandoned);
-    }
+  if (is_new && RefuseLatePackets(now, {WaitCause::kCreateCommit}, id)) {
+    queues_.ReleaseFrontPacket(now, {WaitCause::kCreateCommit}, handle);
+  } else if (is_new && !RefuseLatePackets(now, key, id)) {
+    return table_.nat().logger().Delete(session, nat::EndReason::kAbandoned);
   }
-  queues_.ReleaseAllPackets(now, key,
-                            [this, try_refuse_packet](Time release_time, TransitPacket& packet) {
-                              if (try_refuse_packet(release_time, packet)) return;
-                              ProcessPacket(release_time, packet);
-                            });
+  queues_.ReleaseAllPackets(now, key, handle);
 }
 
 void Ownership::HandleSessionRemoved(Time now, nat::SessionId id, TenantId tenant) {

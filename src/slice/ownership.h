@@ -29,6 +29,8 @@ class Ownership final : private SessionObserver, private PacketProcessor {
   // See fastpath::SliceEntry::sole_holder_version.
   MapVersion GetSoleHolderVersion() const;
 
+  void PrefetchTenant(TenantId tenant) const override { admission_.PrefetchTenant(tenant); }
+
   replication::Log& log() const { return log_; }
   PacketPath& packet_path() { return packet_path_; }
   AddressPolicy& address_policy() { return address_policy_; }
@@ -36,7 +38,7 @@ class Ownership final : private SessionObserver, private PacketProcessor {
   const WaitQueues& queues() const { return queues_; }
 
  private:
-  void HandleSessionConfirmed(Time now, nat::Session& session) override;
+  void HandleSessionConfirmed(Time now, nat::Session& session, bool is_new) override;
   void HandleSessionEnded(TenantId tenant) override {
     admission_.quotas().RecordEndedSession(tenant);
   }
@@ -51,6 +53,11 @@ class Ownership final : private SessionObserver, private PacketProcessor {
     return overflow_.MayHaveMoved(packet);
   }
 
+  // Counts a refusal and returns true if `packet` is a first packet that has waited too long.
+  bool TryRefuseLatePacket(Time now, const TransitPacket& packet);
+  // Removes the packets at the front of `key` that TryRefuseLatePacket() refuses, up to the first
+  // that is not of the session `id`. Returns whether a packet of that session remains.
+  bool RefuseLatePackets(Time now, QueueKey key, nat::SessionId id);
   // Returns false if `message` is malformed.
   bool HandleAnnouncement(Bytes message);
   bool HasCurrentMap() const;

@@ -84,7 +84,7 @@ void PacketPath::ProcessPacket(Time now, TransitPacket& packet) {
 }
 
 void PacketPath::ProcessOutbound(Time now, TransitPacket& packet) {
-  nat::Session* session = sessions_.FindByFlow(packet.GetFlow());
+  nat::Session* session = sessions_.FindByFlow(packet.GetFlow(), packet.likely_session);
   if (emitter_.TryDropCopy(packet, session)) return;
   if (session == nullptr) return lookups_.ContinueLookup(now, packet);
   if (const auto notice = ReadCloseNotice(packet)) {
@@ -156,9 +156,9 @@ void PacketPath::ProcessInbound(Time now, TransitPacket& packet) {
   }
 }
 
-void PacketPath::QueueForSession(Time now, const TransitPacket& packet,
-                                 const nat::Session& session) {
-  wait_limiter_.QueuePacket(now, {WaitCause::kSessionCommit, sessions_.GetId(session)}, packet);
+void PacketPath::QueueForSession(Time now, TransitPacket& packet, const nat::Session& session) {
+  packet.likely_session = sessions_.GetId(session);
+  wait_limiter_.QueuePacket(now, {WaitCause::kSessionCommit, packet.likely_session}, packet);
 }
 
 }  // namespace shardnat::slice

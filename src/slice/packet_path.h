@@ -46,7 +46,7 @@ class PacketPath {
   // For an outbound packet of the VM of the live `session`.
   void UseSession(Time now, TransitPacket& packet, nat::Session& session);
   void ProcessInbound(Time now, TransitPacket& packet);
-  void QueueForSession(Time now, const TransitPacket& packet, const nat::Session& session);
+  void QueueForSession(Time now, TransitPacket& packet, const nat::Session& session);
 
   SliceContext& context_;
   ReplicatedTable& table_;

@@ -182,10 +182,6 @@ uint64_t ReplicatedTable::AppendRecord(Bytes record) {
 
 void ReplicatedTable::HandleFirstSession(VmId vm) { LogVmLocation(context_.output, vm, *log_); }
 
-void ReplicatedTable::HandleSessionConfirmed(Time now, nat::Session& session) {
-  observer_->HandleSessionConfirmed(now, session);
-}
-
 void ReplicatedTable::HandleSessionRemoved(Time now, nat::SessionId id,
                                            const nat::Session& session) {
   if (observer_ != nullptr) observer_->HandleSessionRemoved(now, id, session.tenant);

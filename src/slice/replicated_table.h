@@ -17,7 +17,9 @@ namespace shardnat::slice {
 class SessionObserver {
  public:
   virtual ~SessionObserver() = default;
-  virtual void HandleSessionConfirmed(Time now, nat::Session& session) = 0;
+  // These are those of nat::SessionDelegate.
+  virtual void HandleSessionConfirmed(Time now, nat::Session& session, bool is_new) = 0;
+  virtual void PrefetchTenant(TenantId tenant) const = 0;
   virtual void HandleSessionEnded(TenantId tenant) = 0;
   virtual void HandleSessionRemoved(Time now, nat::SessionId id, TenantId tenant) = 0;
 };
@@ -79,7 +81,10 @@ class ReplicatedTable : private nat::SessionDelegate {
   absl::Status ApplyToPart(Time now, Bytes bytes, replication::RecordPosition position);
   uint64_t AppendRecord(Bytes record) override;
   void HandleFirstSession(VmId vm) override;
-  void HandleSessionConfirmed(Time now, nat::Session& session) override;
+  void HandleSessionConfirmed(Time now, nat::Session& session, bool is_new) override {
+    observer_->HandleSessionConfirmed(now, session, is_new);
+  }
+  void PrefetchTenant(TenantId tenant) const override { observer_->PrefetchTenant(tenant); }
   void HandleSessionEnded(TenantId tenant) override { observer_->HandleSessionEnded(tenant); }
   void HandleSessionRemoved(Time now, nat::SessionId id, const nat::Session& session) override;
 

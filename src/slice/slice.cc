@@ -149,6 +149,16 @@ bool Slice::NeedsPoll() const {
   return staging_table_ || (ownership_ && ownership_->queues().HasOtherWaiters());
 }
 
+void Slice::PrefetchTenant(TenantId tenant) const {
+  if (ownership_) ownership_->PrefetchTenant(tenant);
+}
+
+void Slice::PrefetchHome(const packet::FlowKey& flow) const {
+  if (const placement::PlacementMap* map = context_.map.get()) {
+    map->PrefetchHome(map->GetBucket(flow.tenant, flow.inside.address, flow.remote.address));
+  }
+}
+
 void Slice::HandleDetach(VmId vm) {
   if (ownership_) table_->nat().expiry().HandleDetach(vm);
 }

@@ -53,6 +53,9 @@ class Slice final : public replication::ReplicatedState {
   bool FinishBatch(Time now);
   bool NeedsPoll() const;
   const nat::SessionTable& sessions() const { return table_->sessions(); }
+  // These two start loading what the admission of a flow reads, apart from the sessions().
+  void PrefetchTenant(TenantId tenant) const;
+  void PrefetchHome(const packet::FlowKey& flow) const;
   // Must precede StartOwning(). `outages` must outlive the slice.
   void SetOutageHistory(const OutageHistory& outages) { outages_ = &outages; }
   void SetDetachHistory(const nat::DetachHistory& detaches) { detaches_ = &detaches; }  // Likewise.

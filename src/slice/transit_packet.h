@@ -31,6 +31,7 @@ struct TransitPacket {
   packet::PacketView view;
   PacketHeader header;
   nat::Direction direction = nat::Direction::kOutbound;
+  nat::SessionId likely_session = 0;  // The session for which it has last waited, or 0.
 
   bool IsOutbound() const { return direction == nat::Direction::kOutbound; }
   bool IsRelayed() const { return header.hop_count > 0; }

@@ -7,11 +7,8 @@
 namespace shardnat::slice {
 namespace {
 
-// In a table that a burst has left large, every new key is a cache miss.
-void ShrinkIfSparse(auto& table) {
-  constexpr size_t kMaxSlotsPerEntry = 16;
-  constexpr size_t kSpareEntryCount = 64;
-  if (table.capacity() > kMaxSlotsPerEntry * (table.size() + kSpareEntryCount)) table.rehash(0);
+bool IsSessionCommit(WaitCause cause) {
+  return cause == WaitCause::kCreateCommit || cause == WaitCause::kSessionCommit;
 }
 
 void PrefetchNode(const auto* node) {
@@ -32,7 +29,7 @@ bool WaitQueues::PushPacket(Time now, QueueKey key, const TransitPacket& packet,
   tenant_byte_counts_[packet.header.tenant] += GetChargedSize(packet);
   free_byte_count_ -= GetChargedSize(packet);
   ++total_count_;
-  other_count_ += key.cause != WaitCause::kSessionCommit;
+  other_count_ += !IsSessionCommit(key.cause);
   arrival_times_.AddPacket(packet.header.history);
 
   Node& node = first_free_ == nullptr ? nodes_.emplace_back()
@@ -78,7 +75,7 @@ void WaitQueues::ReleaseCommittedPackets(Time now, QueueKey key, replication::Lo
                                          const ReleaseHandler& handle) {
   while (const WaitingPacket* front = GetFront(key)) {
     if (front->barrier > commit_index) break;
-    ReleaseOrDeferNode(now, TakeNode(key, QueueEnd::kFront), handle);
+    ReleaseFrontPacket(now, key, handle);
   }
 }
 
@@ -154,7 +151,7 @@ void WaitQueues::DischargeNode(Node& node) {
   tenant_byte_counts_[node.packet.header.tenant] -= GetChargedSize(node.packet);
   free_byte_count_ += GetChargedSize(node.packet);
   --total_count_;
-  other_count_ -= node.key.cause != WaitCause::kSessionCommit;
+  other_count_ -= !IsSessionCommit(node.key.cause);
   arrival_times_.RemovePacket(node.packet.header.history);
   if (node.key.cause != WaitCause::kAdmission) return;
   const auto flow = admission_flows_.find(node.packet.GetFlow());

@@ -16,7 +16,8 @@ namespace shardnat::slice {
 
 // What the packets of a queue wait for.
 enum class WaitCause : uint32_t {
-  kSessionCommit,  // One queue for each session that is not live.
+  kCreateCommit,   // The packets that have created the pending sessions, in the order of the log.
+  kSessionCommit,  // The other packets of a session that is not live, in one queue for each.
   kRenewalCommit,  // One queue for each session that was overdue.
   kAdmission,      // One queue for each tenant.
   kMap,
@@ -65,6 +66,7 @@ class WaitQueues {
   explicit WaitQueues(size_t max_byte_count) : free_byte_count_(max_byte_count) {}
 
   bool HasRoomFor(const TransitPacket& packet) const;
+  void PrefetchTenant(TenantId tenant) const { tenant_byte_counts_.prefetch(tenant); }
   // Returns false, and adds nothing, unless HasRoomFor(packet).
   bool PushPacket(Time now, QueueKey key, const TransitPacket& packet,
                   replication::LogIndex barrier = 0);
@@ -109,6 +111,10 @@ class WaitQueues {
   // Empties the queue `key`, and then calls `handle` for each of its packets, now or in a later
   // ReleaseDeferredPackets().
   void ReleaseAllPackets(Time now, QueueKey key, const ReleaseHandler& handle);
+  // The same for the front of the non-empty queue `key`.
+  void ReleaseFrontPacket(Time now, QueueKey key, const ReleaseHandler& handle) {
+    ReleaseOrDeferNode(now, TakeNode(key, QueueEnd::kFront), handle);
+  }
   // The same for the packets at the front whose barriers are at most `commit_index`.
   void ReleaseCommittedPackets(Time now, QueueKey key, replication::LogIndex commit_index,
                                const ReleaseHandler& handle);
@@ -170,7 +176,7 @@ class WaitQueues {
   int release_budget_ = kReleaseBudget;
   size_t free_byte_count_;
   size_t total_count_ = 0;
-  size_t other_count_ = 0;  // Of the causes other than kSessionCommit.
+  size_t other_count_ = 0;  // Of the causes other than kCreateCommit and kSessionCommit.
 };
 
 }  // namespace shardnat::slice

@@ -6,9 +6,17 @@
 namespace shardnat::nat {
 
 class UnlimitedVms : public VmRegistry {
-  std::optional<uint32_t> AddReference(VmId /*vm*/) override { return 0; }
-  void RemoveReference(uint32_t /*vm_index*/) override {}
+ public:
+  UnlimitedVms() : VmRegistry(/*first_index=*/0) {}
+
+ private:
+  std::optional<uint32_t> TakeIndex(VmId vm) override {
+    return indexes_.try_emplace(vm, indexes_.size()).first->second;
+  }
+  void FreeIndex(uint32_t /*vm_index*/) override {}
   bool HasRoom() const override { return true; }
+
+  absl::flat_hash_map<VmId, uint32_t> indexes_;
 };
 
 // A pool for one worker, which no fast path reads.

@@ -34,7 +34,9 @@ class TestReplica : private SessionDelegate,
 
   const TestPool& GetPool() const { return *this; }
   uint64_t AppendRecord(Bytes record) override;
-  void HandleSessionConfirmed(Time /*now*/, Session& /*session*/) override { ++confirmed_count; }
+  void HandleSessionConfirmed(Time /*now*/, Session& /*session*/, bool /*is_new*/) override {
+    ++confirmed_count;
+  }
   void HandleSessionRemoved(Time /*now*/, SessionId /*id*/, const Session& /*session*/) override {
     ++removed_count;
   }
