@@ -103,11 +103,34 @@ TEST_P(OverloadTest, ShortBurstLosesNoPacket) {
 INSTANTIATE_TEST_SUITE_P(Protocols, OverloadTest,
                          testing::Values(Protocol::kTcp, Protocol::kUdp, Protocol::kIcmp));
 
+TEST(SlowWorkerTest, IterationsLongerThanTheHeartbeatTimeoutChangeNoRouteAndNoOwner) {
+  Scenario sim({.shard_count = 3});
+  sim.RunFor(1s);
+  const Node owner = sim.GetOwner(kSlice);
+  const Epoch epoch = sim.GetSlice(kSlice).epoch;
+  const auto count_route_changes = [&] {
+    return sim.cluster().GetCounter(kAllRouters, "router.route_changes");
+  };
+  const uint64_t route_change_count = count_route_changes();
+  for (const Duration duration : {35ms, 70ms, 110ms}) {
+    sim.cluster().GetWorker(owner).SetIterationDuration(duration);
+    for (int count = 0; count < 10; ++count) {
+      sim.traffic().OpenFlow(sim.PlaceOnSlice({sim.GetVm(), Protocol::kUdp}, kSlice));
+      sim.RunFor(duration);
+    }
+  }
+  sim.RunFor(1s);
+
+  EXPECT_EQ(sim.GetSlice(kSlice).epoch, epoch);
+  EXPECT_EQ(count_route_changes(), route_change_count);
+  for (const Flow& flow : sim.traffic().flows()) EXPECT_EQ(flow.undelivered_count, 0);
+}
+
 TEST(PollBudgetTest, WorkersThatRunOneSlicesTimersInEachIterationRecoverFromACrash) {
   Scenario sim({.shard_count = 3});
   sim.RunFor(1s);
   for (int index = 0; index < 3; ++index) {
-    sim.cluster().GetCore<shard::ShardWorker>(Node::Shard(index)).SetPollBudget([] {
+    sim.cluster().GetCore<shard::ShardWorker>(Node::Shard(index)).SetPollBudget([](Time) {
       return true;
     });
   }

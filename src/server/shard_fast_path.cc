@@ -79,33 +79,26 @@ absl::Status ShardFastPath::RefreshNextHops() {
 absl::Status ShardFastPath::ConnectWorker(Worker& worker, shard::ShardWorker& core) {
   RETURN_IF_ERROR(uplink_filter_.AddTransport(worker.GetTransport()));
   const int index = worker.GetIndex();
-  // Peers take a worker for dead if it completes no poll for this long.
-  const Duration timeout = core.GetConfig().link.shard_heartbeat.GetTimeout();
-  worker.SetMaxPollInterval(timeout * 2 / 5);
-  core.SetPollBudget(
-      [&worker, timeout] { return os::ReadClock() > worker.GetLastPollTime() + timeout / 12; });
+  core.SetPollBudget([this](Time now) { return os::ReadClock() > now + max_stage_duration_; });
   DirectOutput& uplink = uplinks_[index];
   worker.AddOutput({[&uplink] { uplink.FlushPackets(); },
                     [&uplink](CounterMap& total) { uplink.AddDropCounters(total); },
                     std::bind_front(&DirectOutput::TryWriteTrain, &uplink)});
-  RETURN_IF_ERROR(
-      worker.SetLastInput(kernel_->GetFirstPacketQueue(index).GetDescriptor(),
-                          [this, index, &worker, &core](Time& now, InputState input_state) {
-                            worker.PollIfOverdue(now);
-                            return ReadFirstPackets(now, input_state, index, core);
-                          }));
+  RETURN_IF_ERROR(worker.SetLastInput(kernel_->GetFirstPacketQueue(index).GetDescriptor(),
+                                      [this, index, &core](Time& now, InputState input_state) {
+                                        return ReadFirstPackets(now, input_state, index, core);
+                                      }));
   return worker.AddDatagramInput(
       {.descriptor = kernel_->GetQueue(index).GetDescriptor(),
-       .read_datagrams = [this, &worker, &core](Time& now) { return ReadQueue(now, worker, core); },
+       .read_datagrams = [this, index, &core](Time& now) { return ReadQueue(now, index, core); },
        .add_drop_counters = [](CounterMap&) {},
        .get_next_read_time = [&wakeups = kernel_->GetWakeupState(
                                   index)] { return Time(Duration(wakeups.GetNextReadTimeNs())); }});
 }
 
-InputState ShardFastPath::ReadQueue(Time& now, Worker& worker, shard::ShardWorker& core) {
+InputState ShardFastPath::ReadQueue(Time& now, int worker_index, shard::ShardWorker& core) {
   const auto handle_record = [&](const bpf::RecordHeader& header, Bytes body) {
     const Time arrival_time = GetArrivalTime(header, now);
-    worker.PollIfOverdue(now);
     core.ReceiveFromFastPath(now, [&](Time, shard::DataPath& path) {
       switch (header.type) {
         case bpf::RecordType::kDatagram:
@@ -119,13 +112,15 @@ InputState ShardFastPath::ReadQueue(Time& now, Worker& worker, shard::ShardWorke
       }
     });
   };
-  const int worker_index = worker.GetIndex();
   bpf::WakeupState& wakeups = kernel_->GetWakeupState(worker_index);
   wakeups.StartRead();
+  const Time end_time = now + max_stage_duration_;
   size_t count = 0;
-  while (count < kMaxRecordsPerRead) {
+  bool is_drained = false;
+  while (!is_drained && count < kMaxRecordsPerRead && now < end_time) {
     const bpf::WorkerQueue::Batch& batch =
         kernel_->GetQueue(worker_index).ReadBatch(kRecordsPerBatch);
+    is_drained = batch.bodies.size() < kRecordsPerBatch;
     if (batch.bodies.empty()) break;
     core.ReceiveFromFastPath(
         now, [&](Time, shard::DataPath& path) { path.PrefetchDatagrams(batch.bodies); });
@@ -135,7 +130,7 @@ InputState ShardFastPath::ReadQueue(Time& now, Worker& worker, shard::ShardWorke
     count += batch.bodies.size();
   }
   wakeups.FinishRead(fastpath::ToNanoseconds(now), count);
-  return count < kMaxRecordsPerRead ? InputState::kDrained : InputState::kBacklogged;
+  return is_drained ? InputState::kDrained : InputState::kBacklogged;
 }
 
 bool ShardFastPath::ReadFirstPackets(Time& now, InputState input_state, int worker_index,

@@ -102,12 +102,7 @@ void Worker::Send(std::span<const DatagramTrain> trains) {
 }
 
 void Worker::Receive(Time now, std::span<const Datagram> datagrams) {
-  if (max_poll_interval_ == Duration::max()) return core_->Receive(now, datagrams);
-  for (const Datagram& datagram : datagrams) {
-    core_->Receive(now, {&datagram, 1});
-    now = os::ReadClock();
-    PollIfOverdue(now);
-  }
+  core_->Receive(now, datagrams);
 }
 
 Time Worker::Poll(Time now, InputState input_state) {
@@ -129,15 +124,9 @@ Time Worker::Poll(Time now, InputState input_state) {
     input_state = InputState::kBacklogged;
     next_poll_time = start_time;
   }
-  return std::min(next_poll_time, PollCore(now, input_state));
-}
-
-Time Worker::PollCore(Time now, InputState input_state) {
-  last_poll_time_ = now;
-  const Time next_poll_time = core_->Poll(now, input_state);
+  next_poll_time = std::min(next_poll_time, core_->Poll(now, input_state));
   for (io::TunDevice* device : devices_) device->FlushPackets();
   for (const Output& output : outputs_) output.flush();
-  last_poll_end_time_ = os::ReadClock();
   return next_poll_time;
 }
 

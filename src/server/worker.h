@@ -63,18 +63,6 @@ class Worker final : private NodeCore, private DatagramSender {
   void AddOutput(Output output) { outputs_.push_back(std::move(output)); }
   void AddDropCounters(CounterMap& total);
 
-  // Bounds the time for which input keeps the core from its heartbeats, however slow the CPU is.
-  void SetMaxPollInterval(Duration interval) { max_poll_interval_ = interval; }
-  // For a reader, between two inputs. Polls the core if that interval has passed, and input has
-  // had a third of it since a long poll.
-  void PollIfOverdue(Time now) {
-    if (now - last_poll_time_ >= max_poll_interval_ &&
-        now - last_poll_end_time_ >= max_poll_interval_ / 3) {
-      PollCore(now, InputState::kBacklogged);
-    }
-  }
-  Time GetLastPollTime() const { return last_poll_time_; }
-
   // `core` must stay valid until Stop().
   absl::Status Start(NodeCore& core, const config::ProcessSettings& settings);
   // Joins the thread. Idempotent.
@@ -88,16 +76,12 @@ class Worker final : private NodeCore, private DatagramSender {
   void Send(std::span<const DatagramTrain> trains) override;
   void Receive(Time now, std::span<const Datagram> datagrams) override;
   Time Poll(Time now, InputState input_state) override;
-  Time PollCore(Time now, InputState input_state);
 
   int index_;
   std::unique_ptr<io::EventLoop> loop_;
   std::unique_ptr<io::UdpTransport> transport_;
   io::EventLoop::CoreId core_id_;
   NodeCore* core_ = nullptr;
-  Duration max_poll_interval_ = Duration::max();
-  Time last_poll_time_{};
-  Time last_poll_end_time_{};
   std::vector<io::TunDevice*> devices_;
   std::vector<DatagramInput> datagram_inputs_;
   LastReader read_last_input_;

@@ -164,10 +164,10 @@ void DataPath::RunTimers(Time now) {
   hosts_.Poll(now);
 }
 
-void DataPath::ReportProgress(Time now) {
+void DataPath::ReportProgress(Time now, int slowdown) {
   // For this long the fast path answers probes without its worker. First packets wait as long for a
   // worker that has stopped.
-  const Time heartbeat_end = now + config_.link.shard_heartbeat.GetTimeout();
+  const Time heartbeat_end = now + slowdown * config_.link.shard_heartbeat.GetTimeout();
   // The driver flushes the uplink after Poll(), so only the previous iteration has finished.
   fastpath::ReportWorkerProgress(tables_, worker_index_, finished_time_, heartbeat_end);
 }

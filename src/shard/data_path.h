@@ -66,10 +66,10 @@ class DataPath {
   // The last input call of each iteration. Processes one batch, and returns whether more remain.
   bool ReadFirstPackets(Time now, InputState input_state, FirstPacketReader read);
 
-  size_t GetUnsentDatagramCount() const { return batch_.GetTrainCount(); }
   void FlushDatagrams() { batch_.Flush(sender_); }
   // Call it before each Poll() and the work that leads to it, which may take long.
-  void ReportProgress(Time now);
+  // See wire::WorkerMonitor for `slowdown`.
+  void ReportProgress(Time now, int slowdown);
   // Precedes Poll() in each of the worker's control steps.
   void RunTimers(Time now);
   // Ends an iteration, and returns the time of the next. The worker holds no packet that arrived

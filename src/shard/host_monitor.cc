@@ -183,9 +183,9 @@ void HostMonitor::ScheduleProbe(Endpoint endpoint, Host& host) {
   if ((host.unanswered_count > 0 || host.candidate_echo_count > 0) && !host.is_dead) {
     interval = kRetryInterval;
   } else if (host.next_vm || host.relay) {
-    interval = std::max(
-        std::clamp(host_count * kActiveIntervalPerHost, kMinActiveInterval, kMaxActiveInterval),
-        std::min(busy_count_ * kIntervalPerBusyHost, kMaxBusyInterval));
+    interval = std::max({worker_slowdown_ * kMinActiveInterval,
+                         std::min(host_count * kActiveIntervalPerHost, kMaxActiveInterval),
+                         std::min(busy_count_ * kIntervalPerBusyHost, kMaxBusyInterval)});
   }
   if (is_worker_isolated_) interval = std::min(interval, kMaxIsolatedInterval);
   schedule_.erase({host.next_probe_time, endpoint});

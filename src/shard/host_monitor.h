@@ -50,6 +50,8 @@ class HostMonitor {
   void Poll(Time now);
   // A saturated worker loses echoes itself, so only its answered probes count.
   void SetWorkerSaturated(bool is_saturated) { is_worker_saturated_ = is_saturated; }
+  // Multiplies the shortest interval of probes to a host that answers. See wire::WorkerMonitor.
+  void SetWorkerSlowdown(int slowdown) { worker_slowdown_ = slowdown; }
   // A worker that reaches no other shard must notice a cut from a host in time for a takeover.
   void SetWorkerIsolated(bool is_isolated);
 
@@ -104,6 +106,7 @@ class HostMonitor {
   size_t dead_count_ = 0;
   size_t failed_search_count_ = 0;
   Time mostly_relayed_since_ = kNever;
+  int worker_slowdown_ = 1;
   bool is_worker_saturated_ = false;
   bool is_worker_isolated_ = false;
 };

@@ -59,6 +59,12 @@ class HostMonitorTest : public testing::Test, private HostMonitor::Handler {
   std::vector<std::pair<Endpoint, Relay>> echoes_;
 };
 
+TEST_F(HostMonitorTest, SlowWorkerProbesLessOften) {
+  monitor_.SetWorkerSlowdown(4);
+  RunFor(4050ms, {MakeAttachment(0)});
+  EXPECT_EQ(probe_count_, 10);
+}
+
 TEST_F(HostMonitorTest, TwentyThousandIdleHostsGetFourProbesASecond) {
   AddHosts(20'000);
   RunFor(100s);

@@ -313,28 +313,25 @@ void ShardWorker::Reload(const ShardConfig& config) {
 }
 
 Time ShardWorker::RunSliceTimers(InputState input_state) {
-  // Sending takes most of the time, so it must not all follow the last check of the budget.
-  constexpr size_t kMaxUnsentDatagramCount = 16;
   Time deadline = kNever;
   auto entry = slices_.lower_bound(std::exchange(first_timer_slice_, {}));
   for (size_t count = 0; count < slices_.size(); ++count, ++entry) {
     if (entry == slices_.end()) entry = slices_.begin();
-    if (count > 0 && is_poll_over_budget_()) {
+    if (count > 0 && is_poll_over_budget_(context_.now)) {
       first_timer_slice_ = entry->first;
       return context_.now;
     }
     deadline = std::min(deadline, entry->second->RunTimers(input_state));
-    if (context_.data_path.GetUnsentDatagramCount() > kMaxUnsentDatagramCount) {
-      context_.data_path.FlushDatagrams();
-    }
   }
   return deadline;
 }
 
 Time ShardWorker::Poll(Time now, InputState input_state) {
   context_.now = now;
-  context_.data_path.ReportProgress(now);
   context_.links.RunTimers(now, input_state);
+  const int slowdown = context_.links.GetWorkerSlowdown(now);
+  context_.data_path.ReportProgress(now, slowdown);
+  context_.data_path.hosts().monitor().SetWorkerSlowdown(slowdown);
   // While this worker loses input, the silence of a flow or of a host proves nothing.
   const bool is_saturated = context_.links.IsWorkerSaturated(now);
   if (is_saturated) context_.outages.RecordOutage(now);

@@ -49,9 +49,9 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler, private Da
     RequestControlStep();
   }
 
-  // Once `is_poll_over_budget` returns true, Poll() runs the timers of no further slice, and asks
-  // for another iteration. The slices take turns.
-  void SetPollBudget(std::function<bool()> is_poll_over_budget) {
+  // Once `is_poll_over_budget` returns true for the `now` of a Poll(), that runs the timers of no
+  // further slice, and asks for another iteration. The slices take turns.
+  void SetPollBudget(std::function<bool(Time now)> is_poll_over_budget) {
     is_poll_over_budget_ = std::move(is_poll_over_budget);
   }
   Time Poll(Time now, InputState input_state) override;
@@ -114,7 +114,7 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler, private Da
   // Each is the record that the store held before its current one, which does not descend from it.
   absl::btree_map<SliceId, store::SliceRecord> forked_slice_records_;
   ShardStatus removed_slice_counters_;
-  std::function<bool()> is_poll_over_budget_ = [] { return false; };
+  std::function<bool(Time now)> is_poll_over_budget_ = [](Time) { return false; };
   Time control_time_ = Time::min();  // Of the next control step.
   Time last_control_time_;
   SliceId first_timer_slice_{};  // Where the next RunSliceTimers() starts.

@@ -19,7 +19,6 @@ class DatagramBatch {
     append(buffer_);
     RecordDatagram(destination, socket, flow_port_index, buffer_.size() - offset);
   }
-  size_t GetTrainCount() const { return trains_.size(); }
   void Flush(DatagramSender& sender);
 
  private:

@@ -57,7 +57,8 @@ struct LinkHeader {
 
   uint8_t version = GetProtocolVersion();
   DatagramType type = DatagramType::kHello;
-  uint16_t flags = 0;
+  uint8_t flags = 0;
+  uint8_t slowdown = 1;  // The sender's WorkerMonitor::GetSlowdown().
   uint32_t frames_size = 0;
   PeerRecord sender;
   PeerRecord receiver;

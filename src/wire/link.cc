@@ -83,13 +83,14 @@ void Link::SendEmptyDatagram(Endpoint destination, const LinkKey& key,
 void Link::SealDatagram(const LinkKey& key, const SessionHeader& session, MutableBytes datagram,
                         size_t frames_size) {
   const WorkerMonitor& monitor = context_.monitor;
-  const uint16_t flags = (silence_.HearsPeer() ? LinkHeader::kHearsPeer : 0) |
-                         (is_requested_ ? LinkHeader::kRequested : 0) |
-                         (quality_.IsLossy() ? LinkHeader::kDegraded : 0) |
-                         (monitor.IsOverloaded(context_.now) ? LinkHeader::kOverloaded : 0);
+  const uint8_t flags = (silence_.HearsPeer() ? LinkHeader::kHearsPeer : 0) |
+                        (is_requested_ ? LinkHeader::kRequested : 0) |
+                        (quality_.IsLossy() ? LinkHeader::kDegraded : 0) |
+                        (monitor.IsOverloaded(context_.now) ? LinkHeader::kOverloaded : 0);
   StoreUnaligned(datagram.data(),
                  LinkHeader{.type = is_up_ ? DatagramType::kData : DatagramType::kHello,
                             .flags = flags,
+                            .slowdown = static_cast<uint8_t>(monitor.GetSlowdown(context_.now)),
                             .frames_size = static_cast<uint32_t>(frames_size),
                             .sender = PeerRecord::FromPeerId(context_.self),
                             .receiver = PeerRecord::FromPeerId(peer_),
@@ -123,6 +124,7 @@ void Link::ReceiveDatagram(Endpoint source, const LinkKey& key, const LinkHeader
   if (*advance > 0) {
     peer_flags_ = header.flags;
     peer_key_ = key;
+    silence_.SetSlowdown(std::clamp<int>(header.slowdown, 1, WorkerMonitor::kMaxSlowdown));
   }
   // What an outage has lost says nothing about the link after it.
   quality_.RecordDatagram(

@@ -126,7 +126,7 @@ class Link {
   // Of the peer's latest datagram.
   LinkKey peer_key_{};
   Incarnation peer_incarnation_ = 0;
-  uint16_t peer_flags_ = 0;
+  uint8_t peer_flags_ = 0;
   std::optional<uint8_t> rejecting_peer_version_;  // Set while the peer rejects handshakes.
 
   bool is_requested_ = false;

@@ -33,6 +33,7 @@ class LinkSet {
   const LinkSettings& GetSettings() const { return context_.settings; }
   // See WorkerMonitor::IsSaturated().
   bool IsWorkerSaturated(Time now) const { return context_.monitor.IsSaturated(now); }
+  int GetWorkerSlowdown(Time now) const { return context_.monitor.GetSlowdown(now); }
   LinkSetStatus GetStatus() const;
 
   // Establishes and maintains a link to `peer`, whose node listens on the base endpoint `base`.

@@ -265,6 +265,22 @@ TEST_F(LinkSetTest, StallOfBothEndsIsNoFailure) {
   EXPECT_EQ(router_->down_count + shard_->down_count, 0);
 }
 
+TEST_F(LinkSetTest, LatePeerHasALongerTimeoutUntilItIsOnTimeAgain) {
+  for (const Duration gap : {35ms, 35ms, 80ms, 200ms}) {
+    PauseFor({kShardEndpoint}, gap);
+    network_.RunFor(1ms);
+  }
+  EXPECT_EQ(router_->down_count, 0);
+  PauseFor({kShardEndpoint}, 250ms);
+  EXPECT_EQ(router_->down_count, 1);
+
+  network_.RunFor(1100ms);
+  PauseFor({kShardEndpoint}, 35ms);  // Once is not enough.
+  network_.RunFor(1ms);
+  PauseFor({kShardEndpoint}, 65ms);
+  EXPECT_EQ(router_->down_count, 2);
+}
+
 TEST_F(LinkSetTest, LossDegradesBothEndsUntilItStops) {
   DropEveryFifthToShard();
   network_.RunFor(2s);

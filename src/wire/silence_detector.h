@@ -19,6 +19,8 @@ class SilenceDetector {
     last_receive_time_ = now;
     overdue_since_ = kNever;
   }
+  // Multiplies the timeout. See WorkerMonitor::GetSlowdown().
+  void SetSlowdown(int slowdown) { slowdown_ = slowdown; }
   void ForgetPeer() { hears_peer_ = false; }
 
   // Returns the time of the next call. See WorkerMonitor for `may_have_missed_input`.
@@ -26,6 +28,7 @@ class SilenceDetector {
     if (!hears_peer_) return kNever;
     if (now < last_receive_time_ + timeout_) return last_receive_time_ + timeout_;
     overdue_since_ = std::min(overdue_since_, now);
+    if (const Time end = last_receive_time_ + slowdown_ * timeout_; now < end) return end;
     hears_peer_ =
         may_have_missed_input && now - overdue_since_ < kMaxDeferredTimeoutCount * timeout_;
     return hears_peer_ ? now + kRecheckInterval : kNever;
@@ -38,6 +41,7 @@ class SilenceDetector {
   static constexpr int kMaxDeferredTimeoutCount = 4;
 
   const Duration timeout_;
+  int slowdown_ = 1;
   bool hears_peer_ = false;
   Time last_receive_time_;
   Time overdue_since_ = kNever;

@@ -1,6 +1,7 @@
 #include "wire/worker_monitor.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace shardnat::wire {
 namespace {
@@ -10,18 +11,29 @@ constexpr Duration kMinOverloadBacklog = 2ms;
 constexpr Duration kOverloadHoldTime = 100ms;
 // Longer than the backlog of a burst, and no longer than the interval of the probes to a host.
 constexpr Duration kMinSaturationBacklog = 100ms;
+constexpr Duration kSlowdownHoldTime = 1s;
 
 }  // namespace
 
 WorkerMonitor::WorkerMonitor(const LinkSettings& settings)
-    : min_stall_(settings.shard_heartbeat.interval / 2) {}
+    : heartbeat_interval_(settings.shard_heartbeat.interval) {
+  slowdown_end_times_.fill(Time::min());
+}
 
 void WorkerMonitor::RecordActivity(Time now) {
-  if (now > deadline_ && now - deadline_ > min_stall_) last_stall_end_ = now;
+  if (now > deadline_ && now - deadline_ > heartbeat_interval_ / 2) last_stall_end_ = now;
   deadline_ = std::max(deadline_, now);
 }
 
 void WorkerMonitor::RecordPoll(Time now, InputState input_state) {
+  // One late poll alone must not delay the detection of a failure that follows it.
+  if (now - heartbeat_interval_ / 2 > poll_deadline_ &&
+      std::exchange(last_late_poll_time_, now) > now - kSlowdownHoldTime) {
+    const int64_t late_interval_count = (now - poll_deadline_) / heartbeat_interval_;
+    std::fill_n(slowdown_end_times_.begin(),
+                std::min(late_interval_count, std::ssize(slowdown_end_times_)),
+                now + kSlowdownHoldTime);
+  }
   input_state_ = input_state;
   if (input_state == InputState::kDrained) {
     backlogged_since_ = kNever;
@@ -33,6 +45,10 @@ void WorkerMonitor::RecordPoll(Time now, InputState input_state) {
 
 bool WorkerMonitor::IsSaturated(Time now) const {
   return backlogged_since_ <= now - kMinSaturationBacklog;
+}
+
+int WorkerMonitor::GetSlowdown(Time now) const {
+  return 1 + std::ranges::count_if(slowdown_end_times_, [&](Time end) { return now < end; });
 }
 
 bool WorkerMonitor::MayHaveMissedInput(Time now, SocketIndex socket,

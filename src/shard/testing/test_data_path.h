@@ -21,7 +21,7 @@ class TestDataPath final : private DataPath::Handler,
     slice_.ActivateTable(sessions.table_id(), /*is_complete=*/false);
     slice_.SetTableCommitTime(0);
     slice_.SetLeaseEnd(kNever);
-    path.ReportProgress(now);
+    path.ReportProgress(now, /*slowdown=*/1);
     path.RunTimers(now);
     path.Poll(now, InputState::kDrained, kNever);
   }
@@ -56,7 +56,7 @@ class TestDataPath final : private DataPath::Handler,
   }
   void RunFor(Duration duration) {
     now += duration;
-    path.ReportProgress(now);
+    path.ReportProgress(now, /*slowdown=*/1);
     path.RunTimers(now);
     path.Poll(now, InputState::kDrained, kNever);
   }
