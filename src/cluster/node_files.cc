@@ -40,10 +40,6 @@ void AddShardSettings(const Manifest& manifest, const Machine& machine, toml::ta
   const ClusterOptions& options = manifest.options;
   table.insert("workers", options.shard_worker_count);
   table.insert("prefix", ToString(GetShardPrefix(options, static_cast<ShardId>(machine.index))));
-  // The kernel allocates the fast path's tables in full, and all shards share this machine's
-  // memory.
-  if (options.shard_count > 2)
-    table.insert("fast_path", toml::table{{"session_capacity", 1 << 20}});
   const int domain_count = options.failure_domain_count;
   table.insert("failure_domain",
                domain_count > 0 ? fmt::format("domain-{}", machine.index % domain_count) : "");
