@@ -18,23 +18,24 @@ from .buddy_layout import measure_buddy_layout
 from .cases import (Case, Figures, list_overhead_cases, list_peer_cases, list_scaling_cases,
                     measure_connection_overload, measure_memory, measure_overload)
 from .failover import measure_peer_failover, measure_shardnat_failover
+from .host_cases import list_host_cases
 from .peak_faults import measure_workload
-from .shardnat_gateway import ClusterOptions
-from .streams import measure_local_cluster_streams, measure_peer_streams
+from .shardnat_gateway import SHARDNAT, ClusterOptions
+from .streams import list_stream_sides
 from .testbed import BenchmarkError
 from .worker_rate import list_worker_cases
 
 Row = dict[str, Any]
 
-FAILURE_METRICS = ("failed_checks", "invalid_reasons")
+FAILURE_METRICS = ("failed_checks", "invalid_reasons", "neighbor_lost_count")
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         prog="scripts/bench", description="Runs the benchmarks of docs/performance.md.")
     parser.add_argument("suite", choices=["peer", "scaling", "workers", "overhead", "streams",
-                                          "failover", "buddies", "overload", "flood", "memory",
-                                          "accounting"])
+                                          "host", "failover", "buddies", "overload", "flood",
+                                          "memory", "accounting"])
     parser.add_argument("--json", action="store_true", help="print JSON instead of a table")
     parser.add_argument("--case", action="append", help="run only this case of the suite")
     parser.add_argument("--runs", type=int, choices=range(1, 21), default=3, metavar="1..20",
@@ -44,6 +45,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--no-flow-log", action="store_true", help="write no flow log")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE",
                         help="a setting for every shardnat node")
+    parser.add_argument("--binary", type=Path, default=SHARDNAT, metavar="FILE",
+                        help="for streams and host: another build of shardnat")
     parser.add_argument("--verbose", action="store_true", help="log every trial")
     parser.add_argument("--workload", type=Path, metavar="FILE",
                         help="for failover: this workload instead of one crash under light load; "
@@ -96,10 +99,11 @@ def run_suite(arguments: argparse.Namespace) -> list[Row]:
                   "workers": list_worker_cases, "overhead": list_overhead_cases}
     if arguments.suite in case_lists:
         return run_cases(case_lists[arguments.suite](options), arguments.case, arguments.runs)
+    if arguments.suite == "host":
+        return run_cases(list_host_cases(arguments.binary, arguments.set), arguments.case,
+                         arguments.runs)
     sides_by_suite: dict[str, dict[str, Callable[[], Figures]]] = {
-        "streams": {"shardnat": partial(measure_local_cluster_streams, arguments.set),
-                    "peer": measure_peer_streams,
-                    "segmented_peer": partial(measure_peer_streams, is_segmented=True)},
+        "streams": list_stream_sides(arguments.binary, arguments.set),
         "failover": {"shardnat": partial(measure_shardnat_failover, options),
                      "peer": measure_peer_failover},
         "buddies": {side: partial(measure_buddy_layout,
@@ -145,8 +149,8 @@ def main() -> None:
     else:
         print_table(rows)
     for row in rows:
-        if row["name"] in FAILURE_METRICS and any(map(any, row["runs"].values())):
-            sys.exit(f"scripts/bench: {row['name']} is not 0")
+        if row["metric"] in FAILURE_METRICS and any(map(any, row["runs"].values())):
+            sys.exit(f"scripts/bench: {row['metric']} is not 0")
 
 
 if __name__ == "__main__":

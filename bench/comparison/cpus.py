@@ -1,5 +1,6 @@
 """Assigns CPUs, and steers the kernel's receive processing to them."""
 
+import itertools
 import os
 from collections.abc import Sequence
 from pathlib import Path
@@ -59,13 +60,23 @@ def steer_receive(namespace: Namespace, sender: Namespace, device: str, cpus: Se
     """Moves the receive processing of each queue of a veth from the sender's CPU to `cpus`."""
     # A veth uses NAPI only if it has GRO and its peer has no TSO.
     sender.run("ethtool", "-K", device, "tso", "off")
+    thread_count = move_receive_to_threads(namespace, device, cpus, poll_interval_us)
+    if thread_count != len(cpus):
+        raise BenchmarkError(f"{device} has {thread_count} receive queues for {len(cpus)} CPUs")
+
+
+def move_receive_to_threads(namespace: Namespace, device: str, cpus: Sequence[int],
+                            poll_interval_us: int) -> int:
+    """Assigns the threads of the receive queues to `cpus` in turn, and returns their number."""
     namespace.run("ethtool", "-K", device, "gro", "on")
     old_threads = _find_napi_threads(device)
     settings = {"gro_flush_timeout": poll_interval_us * 1000, "napi_defer_hard_irqs": 20,
                 "threaded": 1}
     for name, value in settings.items():
         namespace.run("tee", f"/sys/class/net/{device}/{name}", standard_input=str(value))
-    for thread_id, cpu in zip(sorted(_find_napi_threads(device) - old_threads), cpus, strict=True):
+    thread_ids = sorted(_find_napi_threads(device) - old_threads)
+    for thread_id, cpu in zip(thread_ids, itertools.cycle(cpus)):
         os.sched_setaffinity(thread_id, [cpu])
         os.sched_setscheduler(thread_id, os.SCHED_BATCH, os.sched_param(0))
         os.setpriority(os.PRIO_PROCESS, thread_id, NICE)
+    return len(thread_ids)

@@ -2,6 +2,8 @@
 
 import itertools
 import os
+from collections.abc import Sequence
+from ipaddress import IPv4Network
 
 from . import addresses
 from .cpus import CpuAllocator
@@ -9,20 +11,21 @@ from .generator import HOST_COUNT, LANE_COUNT, Generator, connect_edge, steer_li
 from .rate_search import Rig
 from .testbed import Namespace, Testbed, connect_namespaces, wait_until
 
-PUBLIC_ADDRESS_COUNT = 16
+PUBLIC_ADDRESSES = [addresses.PUBLIC_PREFIX[offset] for offset in range(1, 17)]
+HOST_ADDRESSES = [str(addresses.HOST_PREFIX[index + 1]) for index in range(HOST_COUNT)]
 
 # The tunnel's own packets skip connection tracking, which makes these the cheapest rules that work.
-RULES = f"""
+RULES = """
 table ip gateway {{
   chain tunnel_input {{
-    type filter hook prerouting priority raw; iif inside notrack
+    type filter hook prerouting priority raw; {tunnel_match} notrack
   }}
   chain tunnel_output {{
     type filter hook output priority raw; notrack
   }}
   chain translation {{
     type nat hook postrouting priority srcnat
-    oif outside snat to {addresses.PUBLIC_PREFIX[1]}-{addresses.PUBLIC_PREFIX[PUBLIC_ADDRESS_COUNT]}
+    oif {outside} snat to {first_address}-{last_address}
   }}
 }}
 """
@@ -62,20 +65,25 @@ General {{
 """
 
 
-def configure_nat(gateway: Namespace) -> None:
+def configure_nat(gateway: Namespace, tunnel_address: str = addresses.GATEWAY_ADDRESSES["inside"],
+                  host_addresses: Sequence[str] = HOST_ADDRESSES,
+                  devices: tuple[str, str] = addresses.SIDES) -> None:
     """Adds SNAT, and a tunnel to each host for the addresses of its VMs."""
     commands = [f"link add tunnel address {addresses.GATEWAY_MAC_ADDRESS} mtu 1450 type vxlan id 1 "
-                f"local {addresses.GATEWAY_ADDRESSES['inside']} dstport {addresses.VXLAN_PORT} "
+                f"local {tunnel_address} dstport {addresses.VXLAN_PORT} "
                 "nolearning noudpcsum", "link set tunnel up"]
     subnets = addresses.VM_PREFIX.subnets(new_prefix=addresses.VM_PREFIX_LENGTH_PER_HOST)
-    for index, subnet in enumerate(itertools.islice(subnets, HOST_COUNT)):
+    for index, subnet in enumerate(itertools.islice(subnets, len(host_addresses))):
         commands += [f"neighbor add {subnet[0]} lladdr {get_host_mac_address(index)} dev tunnel",
                      f"route add {subnet} via {subnet[0]} dev tunnel onlink"]
     gateway.run_ip_commands(commands)
     gateway.run("bridge", "-batch", "-", standard_input="\n".join(
-        f"fdb add {get_host_mac_address(index)} dev tunnel dst {addresses.HOST_PREFIX[index + 1]}"
-        for index in range(HOST_COUNT)))
-    gateway.run("nft", "-f", "-", standard_input=RULES)
+        f"fdb add {get_host_mac_address(index)} dev tunnel dst {address}"
+        for index, address in enumerate(host_addresses)))
+    inside, outside = devices
+    gateway.run("nft", "-f", "-", standard_input=RULES.format(
+        tunnel_match=f"ip daddr {tunnel_address}" if inside == outside else f"iif {inside}",
+        outside=outside, first_address=PUBLIC_ADDRESSES[0], last_address=PUBLIC_ADDRESSES[-1]))
     gateway.set_sysctls({"net.netfilter.nf_conntrack_checksum": 0,
                          "net.netfilter.nf_conntrack_events": 0,
                          "net.netfilter.nf_conntrack_tcp_be_liberal": 1,
@@ -83,6 +91,22 @@ def configure_nat(gateway: Namespace) -> None:
                          "net.netfilter.nf_conntrack_udp_timeout": 300,
                          "net.netfilter.nf_conntrack_udp_timeout_stream": 300,
                          "net.ipv4.ip_early_demux": 0})
+
+
+def connect_vm(host: Namespace, host_address: str, vm: Namespace, tunnel_address: str,
+               server_prefix: IPv4Network) -> None:
+    """Joins the first host's first VM, by the device `eth1`, to the tunnel of configure_nat()."""
+    vm_address, vm_next_hop, tunnel_next_hop = (addresses.VM_PREFIX[index] for index in (1, 2, 3))
+    connect_namespaces(host, str(vm_next_hop), vm, str(vm_address), "eth1")
+    vm.run_ip_commands(["link set eth1 mtu 1450", f"route add default via {vm_next_hop}"])
+    host.run_ip_commands([
+        f"link add tunnel address {get_host_mac_address(0)} mtu 1450 type vxlan id 1 "
+        f"local {host_address} remote {tunnel_address} dstport {addresses.VXLAN_PORT} "
+        "nolearning noudpcsum",
+        "link set tunnel up",
+        f"neighbor add {tunnel_next_hop} lladdr {addresses.GATEWAY_MAC_ADDRESS} dev tunnel",
+        f"route add {server_prefix} via {tunnel_next_hop} dev tunnel onlink"])
+    host.set_sysctls({"net.ipv4.ip_forward": 1})
 
 
 def get_host_mac_address(host_index: int) -> str:
