@@ -162,7 +162,7 @@ TEST(FailoverTest, SnapshotSurvivesReloadsAndTheLossOfItsLastDatagram) {
   OwnershipScenario sim;
   sim.ConnectFlows(20'000);
   const uint64_t snapshot_count = sim.cluster().GetCounter(kShardA, "shard.snapshot_started");
-  sim.network().ImpairMessages({.from = {kShardD}, .to = {kShardA}}, {.delay = 2ms});
+  sim.network().ImpairMessages({.from = {kShardD}, .to = {kShardA}}, {.delay = 5ms});
   const auto last_datagram =
       sim.network().DropMessages(SelectStreamItems(kShardA, kShardD, ItemKind::kSnapshotEnd));
   sim.CutLinks({kShardA}, {kShardB});

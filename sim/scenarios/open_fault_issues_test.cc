@@ -10,14 +10,13 @@ namespace {
 
 constexpr SliceId kSlice = OwnershipScenario::kSlice;
 
-bool IsFlowAdmittedAfterATakeover(bool is_network_slow) {
+bool IsFlowAdmittedAfterATakeover(Duration byte_time) {
   OwnershipScenario sim;
   sim.ConnectFlows(30'000);
   const auto is_large = [](const Message& message) { return message.datagram.size() > 1000; };
-  // 10 Mbit/s.
-  if (is_network_slow)
-    sim.network().LimitRate({.from = {kShardB}, .to = {kAllShards}, .filter = is_large},
-                            {.service_time = 1us, .max_queue_length = 200'000, .byte_time = 800ns});
+  sim.network().LimitRate(
+      {.from = {kShardB}, .to = {kAllShards}, .filter = is_large},
+      {.service_time = 1us, .max_queue_length = 200'000, .byte_time = byte_time});
   sim.cluster().CrashNode(kShardA);
   EXPECT_TRUE(sim.WaitForRole(kShardB, replication::Role::kOwner));
   const Flow& early_flow = sim.traffic().OpenFlow(sim.MakeFlowSpec());
@@ -29,8 +28,8 @@ bool IsFlowAdmittedAfterATakeover(bool is_network_slow) {
 }
 
 TEST(OpenFaultIssuesTest, FlowIsAdmittedDuringASlowSnapshot) {
-  ASSERT_TRUE(IsFlowAdmittedAfterATakeover(/*is_network_slow=*/false));
-  const bool is_admitted = IsFlowAdmittedAfterATakeover(/*is_network_slow=*/true);
+  ASSERT_TRUE(IsFlowAdmittedAfterATakeover(/*byte_time=*/800ns));  // 10 Mbit/s.
+  const bool is_admitted = IsFlowAdmittedAfterATakeover(/*byte_time=*/8us);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_admitted), "is_admitted");
 }
 

@@ -34,33 +34,57 @@ void RecordApplier::AwaitAppliedCommit(Session& session) {
 }
 
 void RecordApplier::PrefetchRecords(std::span<const Bytes> records) const {
-  const PortSpace& ports = table_.GetPortSpace();
   PrefetchBatch<std::pair<VmId, TenantId>> added_owners;
   PrefetchBatch<SessionId> removed_ids;
   const auto add_entry = [&]<typename Entry>(const Entry& entry) {
     if constexpr (requires { entry.binding; }) {
-      const Endpoint endpoint = entry.binding.public_endpoint;
-      table_.PrefetchSession(entry.binding.id);
-      table_.PrefetchFlow(entry.binding.flow);
-      table_.PrefetchEndpoint(endpoint);
+      PrefetchBinding(entry.binding);
       added_owners.emplace_back(entry.binding.vm, entry.binding.flow.tenant);
-      if (ports.Contains(endpoint)) table_.ports().PrefetchState(ports.ToIndex(endpoint));
     } else if constexpr (std::is_same_v<Entry, UpdateRecord>) {
       table_.PrefetchSession(entry.id);
     } else if constexpr (std::is_same_v<Entry, DeleteRecord>) {
       removed_ids.push_back(entry.id);
-    } else if constexpr (std::is_same_v<Entry, QuarantineRecord>) {
-      const Endpoint endpoint = entry.public_endpoint;
-      if (ports.Contains(endpoint)) table_.ports().PrefetchQuarantine(ports.ToIndex(endpoint));
     }
     return absl::OkStatus();
   };
   for (Bytes bytes : records) {
-    while (!bytes.empty() && DecodeRecord(bytes, add_entry).ok()) continue;
+    while (!bytes.empty() && bytes[0] < kArrayFlag && DecodeRecord(bytes, add_entry).ok()) continue;
   }
   for (const auto& [vm, tenant] : added_owners) table_.PrefetchVm(vm);
   for (const auto& [vm, tenant] : added_owners) table_.ports().PrefetchTenant(tenant);
   table_.PrefetchRemovals(removed_ids);
+}
+
+void RecordApplier::PrefetchBinding(const Binding& binding) const {
+  const PortSpace& ports = table_.GetPortSpace();
+  const Endpoint endpoint = binding.public_endpoint;
+  table_.PrefetchSession(binding.id);
+  table_.PrefetchFlow(binding.flow);
+  table_.PrefetchEndpoint(endpoint);
+  if (ports.Contains(endpoint)) table_.ports().PrefetchState(ports.ToIndex(endpoint));
+}
+
+void RecordApplier::PrefetchEntry(const SessionRecord& record) const {
+  PrefetchBinding(record.binding);
+}
+
+void RecordApplier::PrefetchEntry(const QuarantineRecord& record) const {
+  const PortSpace& ports = table_.GetPortSpace();
+  const Endpoint endpoint = record.public_endpoint;
+  if (ports.Contains(endpoint)) table_.ports().PrefetchQuarantine(ports.ToIndex(endpoint));
+}
+
+// Prefetches for all entries at once would stall on the CPU's limit of outstanding misses.
+template <typename Entry>
+absl::Status RecordApplier::ApplyEntry(Time now, const EntryArray<Entry>& array) {
+  constexpr size_t kPrefetchDistance = 6;
+  for (size_t index = 0; index < array.size() + kPrefetchDistance; ++index) {
+    if (index < array.size()) PrefetchEntry(array.GetEntry(index));
+    if (index >= kPrefetchDistance) {
+      RETURN_IF_ERROR(ApplyEntry(now, array.GetEntry(index - kPrefetchDistance)));
+    }
+  }
+  return absl::OkStatus();
 }
 
 absl::Status RecordApplier::AcceptPublicEndpoint(Endpoint endpoint) {

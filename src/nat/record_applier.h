@@ -36,6 +36,11 @@ class RecordApplier {
   absl::StatusOr<Session*> FindByBinding(const Binding& binding);
   absl::StatusOr<Session*> AddSession(Time now, const CreateRecord& record);
   void AwaitAppliedCommit(Session& session);
+  void PrefetchBinding(const Binding& binding) const;
+  void PrefetchEntry(const SessionRecord& record) const;
+  void PrefetchEntry(const QuarantineRecord& record) const;
+  template <typename Entry>
+  absl::Status ApplyEntry(Time now, const EntryArray<Entry>& array);
   absl::Status ApplyEntry(Time now, const CreateRecord& record);
   absl::Status ApplyEntry(Time now, const SessionRecord& record);
   absl::Status ApplyEntry(Time now, const UpdateRecord& record);

@@ -1,7 +1,8 @@
 #pragma once
 
 // The encoding of the table's log records and snapshot entries. A log record or a snapshot chunk
-// is a sequence of entries. An entry is a type byte and fixed-size big-endian fields.
+// is a sequence of entries. An entry is a type byte and fixed-size big-endian fields. A snapshot
+// also has arrays of entries: a type byte with kArrayFlag, and an EntryArray.
 // The type byte is also the version: a changed layout gets a new value, and an unknown value is an
 // error.
 
@@ -13,6 +14,7 @@
 #include "base/field_codec.h"
 #include "base/status.h"
 #include "nat/end_reason.h"
+#include "nat/entry_array.h"
 #include "nat/session.h"
 #include "nat/tick.h"
 #include "packet/flow_key.h"
@@ -21,6 +23,7 @@ namespace shardnat::nat {
 
 // The type bytes from this value up are free for other records in the same log.
 inline constexpr uint8_t kRecordTypeLimit = 64;
+inline constexpr uint8_t kArrayFlag = 32;
 inline constexpr size_t kMaxEncodedRecordSize = 72;
 
 // Each record's VisitFields() lists its fields in wire order, for both encoding and decoding.
@@ -134,7 +137,7 @@ struct SnapshotStartRecord {
 // The type byte is 1 + the index in this list, so new alternatives go at its end.
 using Record = std::variant<CreateRecord, UpdateRecord, DeleteRecord, QuarantineRecord,
                             FullQuarantineRecord, SnapshotStartRecord, SessionRecord>;
-static_assert(std::variant_size_v<Record> < kRecordTypeLimit);
+static_assert(std::variant_size_v<Record> < kArrayFlag);
 
 template <typename Entry>
 inline constexpr uint8_t kRecordType = Record(Entry{}).index() + 1;
@@ -161,11 +164,27 @@ inline size_t EncodeRecord(const Record& record, MutableBytes output) {
   return std::visit([&](const auto& entry) { return EncodeRecord(entry, output); }, record);
 }
 
-// Removes the first entry from the non-empty `input` and returns `visit(entry)`, an absl::Status.
+template <typename Entry>
+[[gnu::noinline]] absl::Status DecodeArray(Bytes& input, const auto& visit) {
+  EntryArray<Entry> array;
+  input = input.subspan(1);
+  if (array.Decode(input)) return visit(array);
+  return MakeInvalidArgument("an array of session records of type {} is malformed",
+                             kRecordType<Entry>);
+}
+
+// Removes the first entry or EntryArray from the non-empty `input`, and returns the absl::Status of
+// `visit` for it.
 // The values of the fields are not validated. kIndex is the first alternative of Record to try.
 template <size_t kIndex = 0>
 [[gnu::always_inline]] inline absl::Status DecodeRecord(Bytes& input, const auto& visit) {
   if constexpr (kIndex == std::variant_size_v<Record>) {
+    if (input[0] == (kArrayFlag | kRecordType<SessionRecord>)) {
+      return DecodeArray<SessionRecord>(input, visit);
+    }
+    if (input[0] == (kArrayFlag | kRecordType<QuarantineRecord>)) {
+      return DecodeArray<QuarantineRecord>(input, visit);
+    }
     return MakeInvalidArgument("unsupported session record type {}", input[0]);
   } else {
     using Entry = std::variant_alternative_t<kIndex, Record>;

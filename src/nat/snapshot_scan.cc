@@ -5,7 +5,8 @@
 namespace shardnat::nat {
 namespace {
 
-constexpr int kMaxEntriesPerChunk = 1024;
+constexpr SessionId kMaxIdsPerChunk = 1024;
+constexpr SessionId kSessionPrefetchDistance = 16;
 
 }  // namespace
 
@@ -21,54 +22,74 @@ SnapshotScan::SnapshotScan(const SessionReplica& replica)
 }
 
 size_t SnapshotScan::ReadChunk(Time now, MutableBytes chunk) {
+  const Tick tick = table_.clock().ToTick(now);
   size_t size = 0;
-  for (int count = 0; count < kMaxEntriesPerChunk && !IsFinished(); ++count) {
-    if (chunk.size() - size < kMaxEncodedRecordSize) break;
-    if (const std::optional<Record> record = ReadEntry(now)) {
-      size += EncodeRecord(*record, chunk.subspan(size));
-    }
+  // A chunk continues only with the next phase, so that a small table needs one.
+  const auto is_due = [&](Phase phase) {
+    return phase_ == phase && chunk.size() - size >= kMaxEncodedRecordSize;
+  };
+  if (is_due(Phase::kStart)) {
+    size += EncodeRecord(table_.DescribeSnapshotStart(), chunk);
+    phase_ = Phase::kFullQuarantine;
   }
+  if (is_due(Phase::kFullQuarantine)) size += ReadFullQuarantine(tick, chunk.subspan(size));
+  if (is_due(Phase::kReleases)) size += ReadReleases(tick, chunk.subspan(size));
+  if (is_due(Phase::kSessions)) size += ReadSessions(now, chunk.subspan(size));
   return size;
 }
 
-std::optional<Record> SnapshotScan::ReadEntry(Time now) {
-  if (phase_ == Phase::kStart) {
-    phase_ = Phase::kFullQuarantine;
-    return table_.DescribeSnapshotStart();
-  }
-  if (phase_ == Phase::kFullQuarantine) return ReadFullQuarantine(table_.clock().ToTick(now));
-  if (phase_ == Phase::kReleases) return ReadRelease(table_.clock().ToTick(now));
-  return ReadSession(now);
+template <typename Entry>
+std::pair<size_t, size_t> SnapshotScan::WriteEntries(const EntryArray<Entry>& array,
+                                                     MutableBytes output) {
+  const auto [byte_count, entry_count, capacity] = array.Encode(output.subspan(1));
+  batch_size_ = std::min(capacity + 2, array.kMaxCount);
+  if (entry_count <= 1) return {EncodeRecord(array.GetEntry(0), output), 1};
+  output[0] = kArrayFlag | kRecordType<Entry>;
+  return {1 + byte_count, entry_count};
 }
 
-std::optional<Record> SnapshotScan::ReadFullQuarantine(Tick now) {
+size_t SnapshotScan::ReadFullQuarantine(Tick now, MutableBytes output) {
   phase_ = Phase::kReleases;
   const Tick deadline = table_.ports().GetFullQuarantineDeadline().value_or(0);
-  if (deadline <= now) return std::nullopt;
-  return FullQuarantineRecord{deadline - now};
+  return deadline > now ? EncodeRecord(FullQuarantineRecord{deadline - now}, output) : 0;
 }
 
-std::optional<Record> SnapshotScan::ReadRelease(Tick now) {
-  if (!uncommitted_releases_.empty()) {
-    const QuarantineRecord record = uncommitted_releases_.back();
-    uncommitted_releases_.pop_back();
-    return record;
-  }
+size_t SnapshotScan::ReadReleases(Tick now, MutableBytes output) {
   const QuarantineQueue& queue = table_.ports().GetQuarantineQueue();
-  if (release_end_ <= queue.GetBegin()) {
-    phase_ = Phase::kSessions;
-    return std::nullopt;
+  EntryArray<QuarantineRecord> array;
+  for (auto release = uncommitted_releases_.rbegin();
+       release != uncommitted_releases_.rend() && array.size() < batch_size_; ++release) {
+    array.AppendEntry(*release);
   }
-  const PortRelease& release = queue.GetEntry(--release_end_).release;
-  return QuarantineRecord{table_.GetPortSpace().ToEndpoint(release.port), release.tenant,
-                          release.remote, GetMinimumAge(now, release.release_tick)};
+  for (auto end = release_end_; end > queue.GetBegin() && array.size() < batch_size_; --end) {
+    const PortRelease& release = queue.GetEntry(end - 1).release;
+    array.AppendEntry({table_.GetPortSpace().ToEndpoint(release.port), release.tenant,
+                       release.remote, GetMinimumAge(now, release.release_tick)});
+  }
+  const auto [size, count] =
+      array.size() > 0 ? WriteEntries(array, output) : std::pair<size_t, size_t>();
+  const size_t uncommitted_count = std::min(count, uncommitted_releases_.size());
+  uncommitted_releases_.resize(uncommitted_releases_.size() - uncommitted_count);
+  release_end_ -= static_cast<QuarantineQueue::Position>(count - uncommitted_count);
+  if (uncommitted_releases_.empty() && release_end_ <= queue.GetBegin()) phase_ = Phase::kSessions;
+  return size;
 }
 
-std::optional<Record> SnapshotScan::ReadSession(Time now) {
-  if (--session_id_end_ == 0) phase_ = Phase::kFinished;
-  const Session* session = table_.GetSession(session_id_end_);
-  if (session == nullptr || session->status == SessionStatus::kDeleting) return std::nullopt;
-  return table_.DescribeSession(now, *session);
+size_t SnapshotScan::ReadSessions(Time now, MutableBytes output) {
+  EntryArray<SessionRecord> array;
+  const SessionId lowest_id = session_id_end_ - std::min(session_id_end_, kMaxIdsPerChunk);
+  while (session_id_end_ > lowest_id && array.size() < batch_size_) {
+    const SessionId id = --session_id_end_;
+    table_.PrefetchSession(id - std::min(id, kSessionPrefetchDistance));
+    const Session* session = table_.GetSession(id);
+    if (session == nullptr || session->status == SessionStatus::kDeleting) continue;
+    array.AppendEntry(table_.DescribeSession(now, *session));
+  }
+  const auto [size, count] =
+      array.size() > 0 ? WriteEntries(array, output) : std::pair<size_t, size_t>();
+  if (count < array.size()) session_id_end_ = array.GetEntry(count).binding.id + 1;
+  if (session_id_end_ == 0) phase_ = Phase::kFinished;
+  return size;
 }
 
 }  // namespace shardnat::nat

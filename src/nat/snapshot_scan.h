@@ -1,6 +1,6 @@
 #pragma once
 
-#include <optional>
+#include <utility>
 #include <vector>
 
 #include "nat/session_replica.h"
@@ -26,11 +26,14 @@ class SnapshotScan {
  private:
   enum class Phase : uint8_t { kStart, kFullQuarantine, kReleases, kSessions, kFinished };
 
-  // Each advances the scan by one entry, which may need no record.
-  std::optional<Record> ReadEntry(Time now);
-  std::optional<Record> ReadFullQuarantine(Tick now);
-  std::optional<Record> ReadRelease(Tick now);
-  std::optional<Record> ReadSession(Time now);
+  // Each writes at most one entry or array to `output`, and returns its size.
+  size_t ReadFullQuarantine(Tick now, MutableBytes output);
+  size_t ReadReleases(Tick now, MutableBytes output);
+  size_t ReadSessions(Time now, MutableBytes output);
+  // Writes the first entries of the non-empty `array`, at least one. Returns the size of the output
+  // and the number of entries.
+  template <typename Entry>
+  std::pair<size_t, size_t> WriteEntries(const EntryArray<Entry>& array, MutableBytes output);
 
   const SessionTable& table_;
   Phase phase_ = Phase::kStart;
@@ -39,6 +42,8 @@ class SnapshotScan {
   std::vector<QuarantineRecord> uncommitted_releases_;
   QuarantineQueue::Position release_end_;  // The releases before it have not been read.
   SessionId session_id_end_;               // The sessions below it have not been read.
+  // The entries that the next array starts with. Those that do not fit are read again.
+  size_t batch_size_ = EntryArray<SessionRecord>::kMaxCount;
 };
 
 }  // namespace shardnat::nat

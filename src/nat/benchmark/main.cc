@@ -6,6 +6,7 @@
 
 #include <fstream>
 
+#include "base/mix_bits.h"
 #include "nat/testing/test_replica.h"
 #include "nat/translator.h"
 #include "packet/checksum.h"
@@ -17,6 +18,8 @@ constexpr uint8_t kPrefixLength = 30;
 constexpr size_t kSliceCount = 4;
 constexpr size_t kSessionCount = 46'875;
 constexpr uint32_t kTenantCount = 256;
+constexpr uint32_t kVmCount = 5'000;
+constexpr uint32_t kServerCount = 20'000;
 constexpr int kBatchSize = 64;
 constexpr Duration kBatchInterval = 40ms;
 
@@ -30,8 +33,11 @@ struct LoadedSlice {
 
   void ReplaceOldestSessions() {
     for (int count = 0; count < kBatchSize; ++count, ++flow_count) {
-      const packet::FlowKey flow = MakeExampleFlow(flow_count, flow_count % kTenantCount);
-      sessions.push_back(owner.logger().Create(now, flow, VmId{1}).session);
+      const uint64_t hash = MixBits(flow_count);
+      const uint32_t vm = hash % kVmCount;
+      packet::FlowKey flow = MakeExampleFlow(vm << 16 | flow_count % 65'536, vm % kTenantCount);
+      flow.remote.address.value += (hash >> 32) % kServerCount;
+      sessions.push_back(owner.logger().Create(now, flow, VmId{vm}).session);
     }
     for (; sessions.size() > kSessionCount; sessions.pop_front())
       owner.logger().Delete(*sessions.front());
@@ -75,11 +81,28 @@ void ReplaceSession(benchmark::State& state) {
   }
 }
 
+void ScanSnapshot(benchmark::State& state) {
+  const LoadedSlice slice;
+  std::array<uint8_t, 1220> chunk;
+  size_t byte_count = 0;
+  while (state.KeepRunning()) {
+    byte_count = 0;
+    for (SnapshotScan scan(slice.owner); !scan.IsFinished();) {
+      byte_count += scan.ReadChunk(slice.now, chunk);
+    }
+  }
+  state.counters["bytes"] = static_cast<double>(byte_count);
+}
+
+// With the page faults of new memory, and the owner's scan.
 void TransferSnapshot(benchmark::State& state) {
   LoadedSlice slice;
+  std::optional<TestReplica> learner;
   while (state.KeepRunning()) {
-    TestReplica learner({}, kPrefixLength);
-    slice.owner.SendSnapshot(slice.now, learner);
+    slice.owner.SendSnapshot(slice.now, learner.emplace(Settings{}, kPrefixLength));
+    state.PauseTiming();
+    learner.reset();
+    state.ResumeTiming();
   }
 }
 
@@ -141,6 +164,7 @@ void ComputeFullSizeChecksum(benchmark::State& state) {
 
 BENCHMARK(FillShard)->Iterations(1)->Unit(benchmark::kMillisecond);
 BENCHMARK(ReplaceSession)->Arg(kPrefixLength)->Arg(27)->Iterations(1 << 19);
+BENCHMARK(ScanSnapshot)->Unit(benchmark::kMillisecond);
 BENCHMARK(TransferSnapshot)->Iterations(10)->Unit(benchmark::kMillisecond);
 BENCHMARK(ReleaseFullTable)->Iterations(10)->Unit(benchmark::kMicrosecond);
 BENCHMARK(RefuseFlow)->Iterations(100'000);
