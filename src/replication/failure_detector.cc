@@ -155,8 +155,11 @@ std::optional<WitnessSet::Summary> FailureDetector::QueryWitnesses(
   Duration& duration = suspicion_->duration;
   std::optional<WitnessSet>& witnesses = suspicion_->witnesses;
   if (now >= suspicion_->next_query_time) {
-    suspicion_->next_query_time = now + interval;
-    if (!is_new) duration += interval;
+    // A busy worker is late for each round, and a stall counts as no more than a heartbeat
+    // interval.
+    const Duration elapsed =
+        now - std::exchange(suspicion_->next_query_time, now + interval) + interval;
+    if (!is_new) duration += std::min(elapsed, context_.heartbeat_interval);
     if (!witnesses && duration >= query_delay) witnesses.emplace(context_, record_, excluded_shard);
     if (witnesses) witnesses->SendQueries();
   }

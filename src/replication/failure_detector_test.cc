@@ -30,6 +30,18 @@ TEST_F(TakeoverTest, InheritedLagIncludesThePauseOfTheBuddy) {
   EXPECT_GT(GetState(kShardB).log()->GetInheritedLag(), 2s);
 }
 
+TEST_F(TakeoverTest, LongIterationsOfTheBuddyDoNotMultiplyItsWait) {
+  CrashShard(kShardA);
+  RunFor(kDetectionTime);
+  for (int iteration = 0; iteration < 4; ++iteration) {
+    GetFaults(kShardB).is_paused = true;
+    RunFor(kHeartbeatInterval);
+    GetFaults(kShardB) = {};
+    RunFor(kStep);
+  }
+  EXPECT_EQ(GetStoredRecord().owner, GetReplicaId(kShardB));
+}
+
 TEST_F(TakeoverTest, RestartOfTheOwnerNeedsNoDetectionTime) {
   StartShard(kShardA);
   EXPECT_TRUE(RunUntil(5 * kStep, [&] { return IsTranslating(kShardB); }));
