@@ -1,4 +1,6 @@
-// The choice of buddies while a failure domain returns.
+// The choice of buddies while a failure domain returns, or its links flap.
+
+#include <gmock/gmock.h>
 
 #include "sim/scenarios/ownership_scenario.h"
 
@@ -39,6 +41,37 @@ TEST(DomainRestartTest, NoFlowIsLostIfTwoDomainsRestartInTurnWithinTheHoldDown) 
   EXPECT_EQ(sim.GetSlice(OwnershipScenario::kSlice).reset_count, 0);
 }
 
+// The parameter is the loss between the outages.
+class FlappingDomainTest : public ::testing::TestWithParam<double> {};
+
+TEST_P(FlappingDomainTest, SliceLeavesTheDomainAlthoughEachSnapshotSpansAnOutage) {
+  constexpr SliceId kSlice = OwnershipScenario::kSlice;
+  OwnershipScenario sim({.shard_count = 5, .shards_per_failure_domain = 2});
+  sim.ConnectFlows(10'000);
+  const std::vector domain{kShardA, kShardB};
+  std::vector others{kShardC, kShardD, Node::Shard(4)};
+  const auto cut = sim.CutLinks(domain, others);
+  sim.cluster().CrashNode(sim.GetBuddy(kSlice));
+  sim.RunFor(1s);
+  ASSERT_EQ(sim.GetOwner(kSlice), kShardA);
+  ASSERT_EQ(sim.GetBuddy(kSlice), kShardB);
+  sim.network().RemoveRule(cut);
+
+  others.insert(others.end(), {kAllRouters, kStore});
+  const Selector links{.from = domain, .to = others, .both_ways = true};
+  const auto is_large = [](const Message& message) { return message.datagram.size() > 1000; };
+  sim.network().LimitRate({.from = domain, .to = others, .filter = is_large},
+                          {.service_time = 1us, .max_queue_length = 200'000, .byte_time = 3us});
+  sim.network().ImpairMessages(links, {.loss_probability = GetParam()});
+  for (const Time end = sim.now() + 5s; sim.now() < end; sim.RunFor(150ms)) {
+    const auto outage = sim.network().DropMessages(links);
+    sim.RunFor(100ms);
+    sim.network().RemoveRule(outage);
+  }
+  EXPECT_THAT(domain, ::testing::Not(::testing::Contains(sim.GetOwner(kSlice))));
+}
+
+INSTANTIATE_TEST_SUITE_P(Losses, FlappingDomainTest, ::testing::Values(0, 0.15));
 INSTANTIATE_TEST_SUITE_P(EachShard, FailureDomainTest, ::testing::Range(0, kDomainSize));
 
 }  // namespace

@@ -6,13 +6,15 @@
 namespace shardnat::replication {
 namespace {
 
+// A chunk has about 50 sessions or 170 releases, which take the follower some 15 us.
+
 // For a slice without a buddy, whose new flows wait for the snapshot.
 constexpr SnapshotLimits kUrgentLimits{.chunks_per_flush = 64,
                                        .window = 128,
                                        .window_per_millisecond = 24,
                                        .max_queueing_delay = 10ms};
-// At most 20 MB/s, in bursts that delay the packets of either shard by about 0.1 ms.
-constexpr SnapshotLimits kPacedLimits{.chunks_per_flush = 4, .window = 32, .chunk_interval = 64us};
+// At most 10 MB/s, in bursts that delay the packets of either shard by about 0.1 ms.
+constexpr SnapshotLimits kPacedLimits{.chunks_per_flush = 4, .window = 32, .chunk_interval = 128us};
 
 // The window of one snapshot grows from this size. The first chunks cost the follower most,
 // because nearly every entry touches a new page of the staging table.
@@ -134,9 +136,9 @@ bool OutgoingStream::CanQueueSnapshotChunk(const SnapshotLimits& limits) const {
                                 : kWindowSegmentCount / 2;
   const bool are_acks_late = sender_.last_ack_delay() > context_.settings.ack_timeout / 4;
   const size_t shared_window = are_acks_late ? kLateSnapshotWindow : limits.window + transit_count;
-  const size_t window =
-      std::min({max_window, GetShare(shared_window, GetSharingCount()),
-                kInitialSnapshotWindow + chunk_count_ / kChunksPerWindowIncrement});
+  const size_t window = std::min({max_window, GetShare(shared_window, GetSharingCount()),
+                                  kInitialSnapshotWindow + transit_count / GetSharingCount() +
+                                      chunk_count_ / kChunksPerWindowIncrement});
   return phase_ == Phase::kSnapshot && sender_.queued_chunk_count() < window;
 }
 
@@ -181,6 +183,13 @@ Protection OutgoingStream::GetProtection(Time now) const {
   if (IsBroken() || IsAckOverdue(now)) return Protection::kBuddySlow;
   return GetProgress() || is_continuation_ ? Protection::kProtected
                                            : Protection::kBuddySynchronizing;
+}
+
+bool OutgoingStream::IsSynchronizing(Time now) const {
+  const Protection protection = GetProtection(now);
+  return protection == Protection::kBuddySynchronizing ||
+         (protection == Protection::kBuddyUnreachable && !GetProgress() && !IsBroken() &&
+          !IsAckOverdue(now));
 }
 
 bool OutgoingStream::IsImpaired() const {

@@ -57,6 +57,9 @@ class OutgoingStream {
   const std::optional<Progress>& GetProgress() const { return sender_.progress(); }
   // Whether the follower has rejected the stream or fallen too far behind for it.
   bool IsBroken() const { return phase_ == Phase::kBroken; }
+  // Whether the snapshot is incomplete and has not timed out, even if the link is down. No commit
+  // waits for such a follower.
+  bool IsSynchronizing(Time now) const;
   // Whether the follower would be a bad owner, because of its link or because its health is
   // below this worker's.
   bool IsImpaired() const;

@@ -140,8 +140,14 @@ std::optional<store::ReplicaId> Reconfigurer::FindPreferredBuddy(Time now) {
 }
 
 Reconfigurer::Reason Reconfigurer::AssessBuddy(Time now) {
+  // Such a buddy acks each new offer, which must not end the snapshot of its replacement.
+  if (const OutgoingStream* buddy = log_.buddy(); buddy == nullptr || buddy->GetProgress()) {
+    has_buddy_rejected_snapshot_ = false;
+  } else if (buddy->IsBroken()) {
+    has_buddy_rejected_snapshot_ = true;
+  }
   // After a takeover the buddy is the failed owner, although its link may not have timed out yet.
-  if (IsFailure(log_.GetProtection(now)) ||
+  if (IsFailure(log_.GetProtection(now)) || has_buddy_rejected_snapshot_ ||
       (!log_.HasBuddy() && !log_.buddy()->acked_generation())) {
     return Reason::kFailed;
   }
@@ -166,6 +172,7 @@ BuddySelector::Requirement Reconfigurer::GetRequirement(Time now, Reason reason)
   // An attempt during an earlier outage says nothing about this one.
   if (reason == Reason::kBothUnusable) {
     return {.min_eligibility = Eligibility::kEvacuating,
+            .allows_degraded_link = true,
             .retry_delay = std::min(context_.settings.hold_down, now - impaired_since_),
             .max_candidate_count = kMaxHealthSearchCount};
   }
@@ -182,6 +189,11 @@ BuddySelector::Requirement Reconfigurer::GetRequirement(Time now, Reason reason)
 void Reconfigurer::DriveLearner(Time now, Reason reason,
                                 std::optional<store::ReplicaId> preferred_buddy) {
   const OutgoingStream& learner = *log_.learner();
+  // If this machine's links flap, a snapshot that started again after each outage might never end.
+  if (reason != Reason::kFailed && learner.IsSynchronizing(now) &&
+      (IsFailure(learner.GetProtection(now)) || unhealthy_since_ != kNever)) {
+    return;
+  }
   const bool accepts_impaired =
       reason == Reason::kLeaving && search_start_ <= now - kHealthySuccessorTimeout;
   // The other tests compare the learner with this worker, which may be unusable itself.
@@ -190,9 +202,11 @@ void Reconfigurer::DriveLearner(Time now, Reason reason,
                                    log_.buddy()->health() != Health::kUnusable;
   const bool is_rejected =
       is_worse_than_buddy || learner.IsUnusable() || (learner.IsImpaired() && !accepts_impaired);
+  // The fault that has made this worker unusable may degrade all of its links too.
   const bool has_failed =
-      IsFailure(learner.GetProtection(now)) || (reason != Reason::kFailed && is_rejected) ||
-      (reason == Reason::kBothUnusable && learner.health() == Health::kUnusable);
+      IsFailure(learner.GetProtection(now)) ||
+      (reason == Reason::kBothUnusable ? learner.health() == Health::kUnusable
+                                       : reason != Reason::kFailed && is_rejected);
   const bool is_needed = reason != Reason::kNone || preferred_buddy == learner.follower();
   if (!has_failed && is_needed) {
     // A usable learner may yet show that it shares this worker's BGP outage.

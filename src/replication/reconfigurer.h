@@ -55,6 +55,7 @@ class Reconfigurer {
   Eligibility own_eligibility_ = Eligibility::kFull;
   Eligibility buddy_eligibility_ = Eligibility::kFull;
   bool must_leave_ = false;
+  bool has_buddy_rejected_snapshot_ = false;  // And has installed none since.
   Time impaired_since_ = kNever;
   Time unhealthy_since_ = kNever;  // While this worker's health is below the buddy's.
   // When the need for proofs of liveness began, or the last one was submitted; kNever without need.

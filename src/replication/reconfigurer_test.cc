@@ -30,6 +30,18 @@ TEST_F(BuddyReplacementTest, SlowBuddyIsReplaced) {
   EXPECT_FALSE(RunUntilProtected(kShardA, kShardB, 20s));
 }
 
+TEST_F(BuddyReplacementTest, BuddyThatRejectsEverySnapshotIsReplacedByASlowLearner) {
+  InsertKeys(kShardA, 2'000);
+  RunFor(1s);
+  SetMessageFilter([](int sender, int, const Message&) {
+    return std::vector<Duration>{sender > kShardB ? 100ms : 0ms};
+  });
+  GetState(kShardB).RejectSnapshots();
+  GetState(kShardB).RejectNextRecord();
+  InsertKey(kShardA);
+  EXPECT_TRUE(RunUntil(3s, [&] { return GetStoredRecord().buddy != GetReplicaId(kShardB); }));
+}
+
 TEST_F(BuddyReplacementTest, DegradedBuddyIsReplaced) {
   GetFaults(kShardB).is_degraded = true;
   EXPECT_TRUE(RunUntilProtected(kShardA, kShardD));

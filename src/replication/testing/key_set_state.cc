@@ -93,6 +93,7 @@ void KeySetState::StartStaging(Time /*now*/) {
 }
 
 absl::Status KeySetState::ApplySnapshotChunk(Time /*now*/, Bytes chunk) {
+  if (rejects_snapshots_) return absl::ResourceExhaustedError("the table has no room");
   for (size_t offset = 0; offset < chunk.size(); offset += kEntrySize) {
     staging_keys_.value().insert(Load64(&chunk[offset]));
   }

@@ -47,6 +47,7 @@ class KeySetState final : public ReplicatedState {
   void Clear() override;
 
   void RejectNextRecord() { rejects_next_record_ = true; }
+  void RejectSnapshots() { rejects_snapshots_ = true; }
   void DeferRecordsForever() { has_deferred_records_ = true; }
   // Returns the insertions that were committed since the last call.
   std::vector<Insertion> TakeCommittedInsertions() { return std::exchange(committed_, {}); }
@@ -70,6 +71,7 @@ class KeySetState final : public ReplicatedState {
   std::deque<Insertion> uncommitted_;
   std::vector<Insertion> committed_;
   bool rejects_next_record_ = false;
+  bool rejects_snapshots_ = false;
   bool has_deferred_records_ = false;
 };
 
