@@ -127,16 +127,9 @@ std::span<const epoll_event> EventLoop::CollectEvents(bool may_sleep) {
 }
 
 InputState EventLoop::ReadSocket(NodeCore& core, const UdpSocket& socket, SocketIndex index) {
-  constexpr size_t kMinBatchCostBytes = 16 << 10;  // Small datagrams cost more than their bytes.
-  for (size_t byte_count = 0;;) {
-    const InputState state = receive_batch_.ReadSocket(socket, index);
-    core.Receive(os::ReadClock(), receive_batch_.GetDatagrams());
-    const size_t cost = std::max(receive_batch_.GetByteCount(), kMinBatchCostBytes);
-    byte_count += cost;
-    // The next batch is likely to cost the same.
-    if (state == InputState::kDrained || byte_count + cost > socket.GetReadByteLimit().value_or(0))
-      return state;
-  }
+  const InputState state = receive_batch_.ReadSocket(socket, index);
+  core.Receive(os::ReadClock(), receive_batch_.GetDatagrams());
+  return state;
 }
 
 void EventLoop::ReadInput(int descriptor) {

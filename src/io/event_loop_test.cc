@@ -69,18 +69,6 @@ TEST_F(EventLoopTest, PassesDatagramsToTheirOwnCore) {
   EXPECT_EQ(other.datagram_count, 1);
 }
 
-TEST_F(EventLoopTest, ReadByteLimitCoversSeveralBatchesOfSmallDatagrams) {
-  std::vector<UdpSocket> sockets;
-  sockets.push_back(UdpSocket::Open({Ipv4Address::FromOctets(127, 0, 0, 1)}).value());
-  sockets[0].SetReadByteLimit(128 << 10);
-  UdpTransport transport(std::move(sockets));
-  ASSERT_TRUE(loop_->AddTransport(core_id_, transport).ok());
-  transport.Send(std::vector<DatagramTrain>(
-      200, {transport.GetSockets()[0].GetLocalEndpoint(), SocketIndex::kPrimary, 1, AsBytes("x")}));
-  loop_->RunIteration(kNever);
-  EXPECT_EQ(core_.datagram_count, 200);
-}
-
 TEST_F(EventLoopTest, StallAfterReadingIsNotReportedAsDrained) {
   const auto stall = [] {
     std::this_thread::sleep_for(30ms);

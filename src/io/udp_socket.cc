@@ -239,20 +239,10 @@ void ReceiveBatch::ResetHeader(size_t index) {
 
 InputState ReceiveBatch::ReadSocket(const UdpSocket& socket, SocketIndex socket_index) {
   datagrams_.clear();
-  byte_count_ = 0;
-  size_t message_count = 0;
-  const size_t byte_limit = socket.GetReadByteLimit().value_or(SIZE_MAX);
-  while (const size_t max_count = std::min(kMessageCount - message_count,
-                                           (byte_limit - byte_count_) / sizeof(Message::payload))) {
-    const size_t count = std::max(
-        0, recvmmsg(socket.GetDescriptor(), &headers_[message_count], max_count, 0, nullptr));
-    for (const size_t end = message_count + count; message_count < end; ++message_count) {
-      byte_count_ += headers_[message_count].msg_len;
-      AddDatagrams(message_count, socket_index);
-    }
-    if (count < max_count) return InputState::kDrained;
-  }
-  return InputState::kBacklogged;
+  const size_t count =
+      std::max(0, recvmmsg(socket.GetDescriptor(), headers_.data(), kMessageCount, 0, nullptr));
+  for (size_t index = 0; index < count; ++index) AddDatagrams(index, socket_index);
+  return count < kMessageCount ? InputState::kDrained : InputState::kBacklogged;
 }
 
 void ReceiveBatch::AddDatagrams(size_t index, SocketIndex socket_index) {

@@ -47,11 +47,6 @@ class UdpSocket {
   // Keeps the kernel from merging its datagrams, so that a TC program sees each alone.
   void DisableGro() const;
 
-  // Makes an EventLoop read about `limit` bytes in each iteration, instead of one ReceiveBatch of
-  // any size. At least 64 KiB.
-  void SetReadByteLimit(size_t limit) { read_byte_limit_ = limit; }
-  std::optional<size_t> GetReadByteLimit() const { return read_byte_limit_; }
-
   // Sends or drops each train. Ignores DatagramTrain::socket.
   void Send(std::span<const DatagramTrain> trains);
 
@@ -71,7 +66,6 @@ class UdpSocket {
 
   os::FileDescriptor descriptor_;
   Endpoint local_;
-  std::optional<size_t> read_byte_limit_;
   Counters<SocketCounter> counters_;
 };
 
@@ -86,7 +80,6 @@ class ReceiveBatch {
   // Replaces the batch with datagrams from `socket`, labeled with `socket_index`.
   InputState ReadSocket(const UdpSocket& socket, SocketIndex socket_index);
   std::span<const Datagram> GetDatagrams() const { return datagrams_; }
-  size_t GetByteCount() const { return byte_count_; }
 
  private:
   static constexpr size_t kMessageCount = 64;
@@ -105,7 +98,6 @@ class ReceiveBatch {
   std::unique_ptr<Message[]> messages_;
   std::array<mmsghdr, kMessageCount> headers_{};
   std::vector<Datagram> datagrams_;
-  size_t byte_count_ = 0;
 };
 
 // The sockets of one NodeCore.

@@ -74,19 +74,6 @@ TEST(UdpSocketTest, FailedTrainIsCountedAndDoesNotAffectOthers) {
   EXPECT_EQ(drops["socket_send_failed"], 1);
 }
 
-TEST(UdpSocketTest, BatchEndsAtTheReadByteLimit) {
-  UdpSocket receiver = UdpSocket::Open(kLoopback).value();
-  receiver.SetReadByteLimit(65'536 + 2500);
-  const std::string payload(1000, 'x');
-  UdpSocket::Open(kLoopback)->Send(std::vector<DatagramTrain>(
-      4, {receiver.GetLocalEndpoint(), SocketIndex::kPrimary, 1000, AsBytes(payload)}));
-  ReceiveBatch batch;
-  EXPECT_EQ(batch.ReadSocket(receiver, SocketIndex::kPrimary), InputState::kBacklogged);
-  EXPECT_EQ(batch.GetDatagrams().size(), 3);
-  EXPECT_EQ(batch.ReadSocket(receiver, SocketIndex::kPrimary), InputState::kDrained);
-  EXPECT_EQ(batch.GetDatagrams().size(), 1);
-}
-
 TEST(UdpSocketTest, BindErrorNamesTheEndpoint) {
   const UdpSocket socket = UdpSocket::Open(kLoopback).value();
   EXPECT_THAT(UdpSocket::Open(socket.GetLocalEndpoint()).status().ToString(),
