@@ -134,5 +134,20 @@ TEST_P(LargePacketTest, EverySegmentArrivesIntact) {
   }
 }
 
+TEST_F(LargePacketTest, ReplayOfFirstDataCutsOnlyTheFirstSegment) {
+  sim_.cluster().CrashNode(kShardA);
+  auto& [spec, flow, outbound, inbound] = connections_.front();
+  sim_.cluster().SendLargeFromVm(
+      spec.vm.id, flow.BuildPacket(Side::kVm, outbound.MakeNextPacket(sim_.random())),
+      kSegmentSize);
+  sim_.RunFor(100ms);
+  const std::vector<RawPacket> segments = CollectRawPackets(sim_);
+  ASSERT_EQ(segments.size(), kSegmentsPerPacket);
+  for (const auto& [vm, bytes] : segments) {
+    const packet::PacketView segment = packet::ParsePacket(bytes);
+    EXPECT_EQ(segment.GetPayload().size(), segment.GetTcpSequence() == 1 ? 0 : kSegmentSize);
+  }
+}
+
 }  // namespace
 }  // namespace shardnat::sim

@@ -12,7 +12,8 @@
 #include "nat/session_entry.h"
 #include "packet/ip_header.h"
 #include "packet/rewrite.h"
-#include "tunnel/packet_marks.h"
+#include "packet/sequence_numbers.h"
+#include "tunnel/format.h"
 
 namespace shardnat::fastpath {
 
@@ -55,6 +56,16 @@ constexpr bool CanTranslateDatagramCopy(DatagramOrigin datagram, SessionStart se
   return session.commit_time_ns < datagram.origin_time_ns &&
          datagram.origin_time_ns - session.commit_time_ns >=
              GetCopyCommitMarginNs(max_packet_age_ns);
+}
+
+// Whether the authentic datagram of `header` has a connection's first data. The segments of a large
+// packet share its header, and have no IP options. No byte from `end` on is read.
+inline bool HasFirstData(const tunnel::AttachedHeader& header, const uint8_t* ip_header,
+                         const uint8_t* end) {
+  if (!header.GetMarks().is_first_data) return false;
+  const uint8_t* sequence = ip_header + packet::ipv4::kMinHeaderSize + packet::tcp::kSequenceOffset;
+  return !header.stamp.HasRange() || sequence + sizeof(uint32_t) > end ||
+         Load32(sequence) - header.stamp.GetRange().first_sequence <= packet::kMaxFirstDataOffset;
 }
 
 // For a copy of a connection's first data. A server with SYN cookies would accept a connection that

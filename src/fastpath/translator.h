@@ -119,7 +119,7 @@ class Translator {
                                        match_.binding.remote_address, slice_.ip_id_parity));
     }
     if (uint8_t* tcp_header = ip_header + kTransportOffset;
-        verdict_.hop.IsCopy() && header.GetMarks().is_first_data &&
+        verdict_.hop.IsCopy() && HasFirstData(header, ip_header, end) &&
         packet_.protocol == Protocol::kTcp && tcp_header + packet::tcp::kMinHeaderSize <= end) {
       verdict_.packet_size = RemovePayloadAndFin(ip_header, tcp_header, end);
     }

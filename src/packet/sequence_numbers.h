@@ -18,6 +18,10 @@ constexpr bool IsInRange(uint32_t sequence, uint32_t first, uint32_t last) {
 inline constexpr uint32_t kSmallGap = 1 << 15;
 inline constexpr uint32_t kLargeGap = 1 << 24;
 
+// A server with SYN cookies accepts a connection from a segment that starts up to this far after
+// the SYN. Linux takes the difference for another MSS index.
+inline constexpr uint32_t kMaxFirstDataOffset = 3;
+
 constexpr bool IsNear(uint32_t sequence, uint32_t other, uint32_t distance) {
   return IsInRange(sequence, other - distance, other + distance);
 }

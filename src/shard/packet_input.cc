@@ -1,5 +1,6 @@
 #include "shard/packet_input.h"
 
+#include "fastpath/copy_rules.h"
 #include "packet/ip_header.h"
 #include "tunnel/keys.h"
 #include "tunnel/lookup_message.h"
@@ -73,13 +74,16 @@ std::optional<SliceInput> PacketInput::DecodeOutbound(Time arrival_time, Bytes d
   if (filter_.IsBlocked(ipv4::GetDestinationAddress(packet))) {
     return Drop(ShardDrop::kBlockedDestination);
   }
+  tunnel::PacketMarks marks = header->GetMarks();
+  marks.is_first_data =
+      fastpath::HasFirstData(*header, packet.data(), std::to_address(packet.end()));
   return SliceInput{Kind::kOutboundPacket,
                     {.vm = header->attachment.vm,
                      .tenant = header->attachment.tenant,
                      .map_version = header->stamp.map_version,
                      .slice = header->hop.slice,
                      .history = history,
-                     .marks = header->GetMarks(),
+                     .marks = marks,
                      .host_send_time = header->stamp.send_time},
                     packet};
 }

@@ -59,6 +59,22 @@ TEST_F(PacketMarksTest, MarksReachTheFirstSliceAndTheNext) {
   }
 }
 
+TEST_F(PacketMarksTest, OnlyTheStartOfALargePacketIsFirstData) {
+  constexpr uint32_t kFirstSequence = UINT32_MAX - 1;
+  const fastpath::TestFlow flow(0, packet::Protocol::kTcp);
+  for (const uint32_t offset : {0, 3, 4, 1000}) {
+    tunnel::AttachedHeader header{.hop = {.slice = SliceId{0}}, .attachment = flow.attachment};
+    header.SetMarks({.is_first_data = true});
+    header.stamp.SetRange({kFirstSequence, /*size=*/2000});
+    Buffer datagram;
+    tunnel::AppendAttachedDatagram(
+        tunnel::Type::kOutbound, header, flow.GetLocation().key,
+        flow.BuildOutboundPacket({.sequence = kFirstSequence + offset, .payload = "x"}), datagram);
+    worker_.ReceiveDatagram(datagram);
+    EXPECT_EQ(worker_.slice_inputs.at(0).GetView().header.marks.is_first_data, offset <= 3);
+  }
+}
+
 TEST_F(PacketMarksTest, LookupOfAFullPacketIsFragmentedOnlyIfItsHeaderIsLong) {
   const auto bytes = flow_.BuildOutboundPacket({.payload = std::string(GetMtu() - 28, 'x')});
   SliceInput input{.header = {.vm = flow_.attachment.vm, .slice = SliceId{0}}, .bytes = bytes};
