@@ -23,8 +23,11 @@ and the same bytes were captured a minute ago. The worker's inputs are identical
 | Input, not built | Fault |
 |---|---|
 | The shard's calendar | A step of one shard's calendar drops the packets of every VM that fails over to it. A lagging agent of 0.5.0 cannot be corrected at all |
+| The same with a generous bound, such as ten minutes | It only narrows the window, and the test's datagram is one minute old. A shard that boots with a wrong date still has the fault above |
 | A challenge to the host | The packet waits for a round trip, and is lost if the shard is cut from that host. The fast path must also translate while its process is paused. A starting agent would drop the deliveries that waited for it |
 | The host's clock in etcd | A clock that is set back without its file would need etcd to recover, and no packet may depend on etcd. A signed attachment has no record |
 | The host's clock in the slice's log | It covers only VMs with sessions, so a captured first packet would still open one |
+
+A host keeps the shards' clocks in its pinned tables, so a restarted agent is not affected. A host that has lost its tables is.
 
 `DataPathTest.CapturedPacketIsStaleAtAWorkerThatHasNotHeardFromItsVm` is expected to fail.

@@ -52,6 +52,20 @@ Two tests then failed now and then on a busy machine. Neither failed in 44 runs 
 - After a lost SYN-ACK, both ends' timers fire together, and the VM's ACK can apparently overtake its retransmitted SYN. That SYN has no Fast Open data, so the host forgot
   the data's size and never saw the SYN accepted. The session outlasted its close by over 18 s in 10 of 24 runs. The size is now kept.
 
+## A RST and a silent VM
+
+A RST first counted after two unanswered probes of the VM. A firewall that dropped a middlebox's RST and then everything for 8 s therefore lost a live connection.
+Now the server is asked whenever the VM has answered nothing.
+
+| Option | Result |
+|---|---|
+| Always ask the server | A packet to the internet for each abort. The server's ACK would also keep each connection whose VM has aborted with a RST that was lost |
+| A RST never counts without an answer | A VM whose firewall is silent about closed ports leaks each abort of a server behind a stateful firewall, for hours |
+| **The server's ACK keeps a silent VM's connection, until either answers with a RST. Without any answer the RST counts after four probes** | Chosen |
+
+The ACK does not cancel the RST, so the VM's later RST still closes. The server gets three of the four probes, over 30 s, so one lost packet decides nothing.
+A server that has acknowledged only the SYN gets a sequence number that no SYN cookie accepts.
+
 ## Churn
 
 A model tester's workload, on four VMs: plain, lossy, masquerading, and behind a stateful firewall. Leftovers are counted 4 to 5 minutes after the last close.
@@ -66,5 +80,5 @@ The runs before probes waited only 12 s, so some of their leftovers still had a 
 
 ## What stays undecidable
 
-A VM that answers nothing equals a paused one. The session stays while its server is silent too, or keeps its socket. If it ignored an exact RST and is also silent for both probes, the RST counts.
+A VM that answers nothing equals a paused one. The session stays while its server is silent too, or keeps its socket. After an exact RST, the silence of both for 40 s counts as a close.
 A socket that vanishes from a connection with nothing outstanding is not probed, for the reason in the table.

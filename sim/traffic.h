@@ -68,13 +68,16 @@ class Traffic {
   void AbandonFlow(const Flow& flow);
   // Closes the socket of a flow whose server is silent, as when connect() times out.
   void AbandonConnect(const Flow& flow);
+  // The host of `vm` loses its flow table, so it may miss the end of each connection that exists.
+  // If `vm` restarts, its TCP sockets end without a segment.
+  void LoseHostEntries(VmId vm, bool restarts_vm);
   // Both replicas of `prefix` are lost, which ends its flows.
   void LoseFlows(Ipv4Prefix prefix);
 
   const std::deque<Flow>& flows() const { return flows_; }
   const std::deque<SentPacket>& packets() const { return packets_; }
   // The TCP flows whose VM has closed its socket and whose RST or last ACK has passed the gateway,
-  // and abandoned connects. Leaves out those for which IsTupleReused().
+  // and abandoned connects. Leaves out those for which IsTupleReused(), or that lost their entries.
   std::vector<const Flow*> ListDeadFlows() const;
   bool IsTupleReused(const Flow& flow) const;
   // Returns those that arrived since the last call.
@@ -121,6 +124,7 @@ class Traffic {
     bool is_server_silent = false;
     bool answers_fin = false;
     bool is_dead = false;
+    bool has_lost_entry = false;
   };
   struct Loss {
     Ipv4Prefix prefix;

@@ -24,11 +24,22 @@ void Traffic::AbandonConnect(const Flow& flow) {
   AbandonFlow(flow);
 }
 
+void Traffic::LoseHostEntries(VmId vm, bool restarts_vm) {
+  for (const Flow& flow : flows_) {
+    if (flow.vm != vm || flow.key.protocol != packet::Protocol::kTcp) continue;
+    connections_[flow.index].has_lost_entry = true;
+    if (!restarts_vm) continue;
+    Time& end_time = GetTcpEndpoint(flow, Side::kVm).socket_end_time;
+    end_time = std::min(end_time, world_.now());
+    AbandonFlow(flow);
+  }
+}
+
 std::vector<const Flow*> Traffic::ListDeadFlows() const {
   std::vector<const Flow*> dead_flows;
   for (const Flow& flow : flows_) {
     const Connection& connection = connections_[flow.index];
-    if (connection.is_dead && !IsTupleReused(flow)) {
+    if (connection.is_dead && !connection.has_lost_entry && !IsTupleReused(flow)) {
       dead_flows.push_back(&flow);
     }
   }
@@ -55,14 +66,15 @@ bool Traffic::AnswerProbe(VmId vm, const packet::PacketView& segment) {
   }
   ++world_.counters()["socket_probes"];
   const auto entry = flow_indexes_.find({vm, {{}, packet::Protocol::kTcp, inside, remote}});
-  if (entry == flow_indexes_.end()) return true;  // A test builds that flow's packets.
-  TcpEndpoint& endpoint = GetTcpEndpoint(flows_[entry->second], Side::kVm);
+  // A flow whose packets a test builds has no socket.
+  TcpEndpoint* endpoint =
+      entry != flow_indexes_.end() ? &GetTcpEndpoint(flows_[entry->second], Side::kVm) : nullptr;
   Bytes answer;
-  if (endpoint.socket_end_time <= world_.now()) {
+  if (endpoint == nullptr || endpoint->socket_end_time <= world_.now()) {
     answer = packet::BuildTcpReset(segment, buffer);
-  } else if (endpoint.expected_sequence) {
-    answer = packet::BuildTcpSegment(inside, remote, tcp::kAck, endpoint.next_sequence,
-                                     GetAck(endpoint), packet::PacketSpec().window, buffer);
+  } else if (endpoint->expected_sequence) {
+    answer = packet::BuildTcpSegment(inside, remote, tcp::kAck, endpoint->next_sequence,
+                                     GetAck(*endpoint), packet::PacketSpec().window, buffer);
   }
   if (!answer.empty()) gateway_.SendFromVm(vm, {answer.begin(), answer.end()});
   return true;

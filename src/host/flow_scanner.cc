@@ -27,6 +27,8 @@ constexpr Duration kEntryExtension = 60s;
 // These probes precede a notice that rests on a RST or on a missing ACK. They are sent after 1/4
 // and 3/4 of the closed timeout, and within the 10 s for which conntrack keeps a reset connection.
 constexpr uint8_t kConfirmingProbeCount = 2;
+// The remote endpoint gets all but the first, so a RST outlasts two lost answers.
+constexpr uint8_t kUnansweredProbeCount = 4;
 constexpr Duration kMaxProbeDelay = 2500ms;
 constexpr uint8_t kMaxProbeCount = 24;
 // Linux answers one keepalive in 500 ms (net.ipv4.tcp_invalid_ratelimit).
@@ -58,6 +60,14 @@ Duration GetNoticeTimeout(const tunnel::FlowTimeouts& timeouts, FlowPhase phase)
       break;
   }
   return 0s;
+}
+
+// Returns the number of probes that precede the notice of a connection that needs any, or nothing
+// if only a further answer can end it.
+std::optional<uint8_t> GetProbeCountBeforeNotice(const FlowEntry& entry) {
+  if (entry.GetPhase() == FlowPhase::kOpening) return kConfirmingProbeCount;
+  if (!entry.tcp.IsClosed() || entry.probes.answer == ProbeAnswer::kRemoteAck) return std::nullopt;
+  return entry.probes.answer == ProbeAnswer::kReset ? kConfirmingProbeCount : kUnansweredProbeCount;
 }
 
 tunnel::CloseNotice MakeNotice(const FlowEntry& entry) {
@@ -153,7 +163,8 @@ std::optional<Time> FlowScanner::CheckEntry(Time now, FlowSnapshot& entry) {
   Time notice_time =
       std::max(timeout_start + delay, absence_end_ + std::min({absence_, delay, kMaxSuspension}));
   if (entry.id.IsTcp() && entry.tcp.NeedsProbe() && phase != FlowPhase::kHalfClosed) {
-    if (entry.probes.count < kConfirmingProbeCount) return check_time;
+    const std::optional<uint8_t> probe_count = GetProbeCountBeforeNotice(entry);
+    if (!probe_count || entry.probes.count < *probe_count) return check_time;
     notice_time = std::max(
         notice_time, ToTime(entry.probes.last_time + 1) + GetProbeDelay(*attachment.timeouts) / 2);
   }
@@ -168,9 +179,8 @@ Time FlowScanner::CheckProbe(Time now, FlowSnapshot& entry, const tunnel::FlowTi
   const Duration delay = GetProbeDelay(timeouts);
   const Time packet_time = ToTime(entry.last_packet_time + 1);
   const auto get_probe_time = [&] {
-    const bool awaits_notice = entry.tcp.IsClosed() || entry.GetPhase() == FlowPhase::kOpening;
     if (!entry.tcp.NeedsProbe() ||
-        probes.count >= (awaits_notice ? kConfirmingProbeCount : kMaxProbeCount)) {
+        probes.count >= GetProbeCountBeforeNotice(entry).value_or(kMaxProbeCount)) {
       return kNever;
     }
     const Duration interval = delay * (int64_t{1} << probes.count);
@@ -181,7 +191,8 @@ Time FlowScanner::CheckProbe(Time now, FlowSnapshot& entry, const tunnel::FlowTi
   };
   if (now >= get_probe_time()) {
     // Only the remote endpoint can tell if the VM is silent. Its probes refresh the session.
-    probes.awaits_remote = probes.awaits_vm &&
+    const bool is_reset_confirmed = entry.tcp.IsClosed() && probes.answer == ProbeAnswer::kReset;
+    probes.awaits_remote = probes.awaits_vm && !is_reset_confirmed &&
                            entry.tcp.CanProbeRemote(now - packet_time > kMaxSynCookieAge) &&
                            now - packet_time < timeouts.tcp_established_ms * 1ms / 4;
     probes.awaits_vm = true;

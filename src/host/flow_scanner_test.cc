@@ -22,6 +22,10 @@ constexpr tunnel::FlowTimeouts kTimeouts{.tcp_opening_ms = 60'000,
                                          .outage_extension_ms = 60'000};
 constexpr Duration kMaxPacketAge = 900ms;
 constexpr Duration kMaxLateness = 300ms;
+// The answers to a probe of OpenConnection().
+constexpr TcpSegment kVmReset{100, 100, 0, 0, tcp::kRst};
+constexpr TcpSegment kRemoteReset{500, 500, 0, 0, tcp::kRst};
+constexpr TcpSegment kRemoteAck{500, 500, 100, 0, tcp::kAck};
 
 class FlowScannerTest : public testing::Test, FlowScanner::Delegate {
  protected:
@@ -64,6 +68,7 @@ class FlowScannerTest : public testing::Test, FlowScanner::Delegate {
   tunnel::PacketMarks OpenAndResetConnection() {
     const tunnel::PacketMarks marks = OpenConnection();
     DeliverSegment({500, 500, 0, 0, tcp::kRst});
+    if (!vm_answer_) vm_answer_ = kVmReset;
     return marks;
   }
   tunnel::PacketMarks SendQuery(uint16_t id) {
@@ -183,6 +188,7 @@ TEST_F(FlowScannerTest, IdleFlowsGetNoNoticeAndLoseTheirEntries) {
 TEST_F(FlowScannerTest, ResetThatRefreshesAnOverdueSessionFindsItsEntry) {
   OpenConnection();
   RunFor(601s);
+  vm_answer_ = kVmReset;
   DeliverSegment({500, 500, 0, 0, tcp::kRst});
   ExpectNoticeAfter(10s);
 }
@@ -206,6 +212,55 @@ TEST_F(FlowScannerTest, ResetThatTheVmsSocketSurvivesCostsOneProbe) {
   SendSegment({70'100, 70'100, 500, 0, tcp::kRst | tcp::kAck});
   EXPECT_TRUE(RunFor(500s).empty());
   EXPECT_EQ(vm_probes_.size(), 2);
+}
+
+TEST_F(FlowScannerTest, ServersAckKeepsTheResetConnectionOfASilentVm) {
+  OpenConnection();
+  DeliverSegment(kRemoteReset);
+  ++inside_port_;
+  OpenConnection();
+  SendSegment({70'100, 70'100, 500, 0, tcp::kRst | tcp::kAck});
+  EXPECT_TRUE(RunFor(30s).empty());  // Two probes of each server are lost.
+  remote_answer_ = kRemoteAck;
+  EXPECT_TRUE(RunFor(10s).empty());
+  remote_answer_.reset();
+  EXPECT_TRUE(RunFor(700s).empty());
+  // No SYN cookie accepts it.
+  EXPECT_LT(remote_probes_.at(0).sequence, 100 - packet::kMaxFirstDataOffset);
+}
+
+TEST_F(FlowScannerTest, ResetOfEitherSocketOverridesTheServersEarlierAck) {
+  for (const bool is_vms_reset : {false, true}) {
+    vm_answer_.reset();
+    remote_answer_ = kRemoteAck;
+    OpenConnection();
+    DeliverSegment(kRemoteReset);
+    EXPECT_TRUE(RunFor(30s).empty());
+    is_vms_reset ? vm_answer_ = kVmReset : remote_answer_ = kRemoteReset;
+    scanner_->HandleAck(attachment_, RunFor(10s).at(0));
+  }
+}
+
+TEST_F(FlowScannerTest, ServerIsAskedAboutAResetOnlyIfTheVmIsSilent) {
+  remote_answer_ = kRemoteAck;
+  OpenAndResetConnection();
+  scanner_->HandleAck(attachment_, ExpectNoticeAfter(10s));
+  EXPECT_TRUE(remote_probes_.empty());
+
+  vm_answer_.reset();
+  remote_answer_ = kRemoteReset;
+  OpenConnection();
+  DeliverSegment(kRemoteReset);
+  ExpectNoticeAfter(10s);
+}
+
+// Both endpoints may be behind firewalls that drop the segments of closed connections.
+TEST_F(FlowScannerTest, ResetThatNoEndpointContradictsCountsAfterFourProbes) {
+  OpenConnection();
+  DeliverSegment(kRemoteReset);
+  EXPECT_TRUE(RunFor(38s).empty());
+  EXPECT_FALSE(RunFor(2s).empty());
+  EXPECT_EQ(remote_probes_.size(), 3);
 }
 
 TEST_F(FlowScannerTest, CloseWithTwoFinsNeedsNoProbe) {

@@ -70,6 +70,23 @@ def test_reset_that_the_vms_socket_survives_ends_no_session(start_cluster):
         assert_delivery(server, client)
 
 
+def test_server_keeps_the_session_of_a_vm_that_drops_a_reset_and_every_probe(start_cluster):
+    cluster = start_cluster(shards=2, hosts=1, settings=SETTINGS)
+    pairs = [connect_pair(cluster, server_port=7000 + index) for index in range(4)]
+    assert_delivery(*pairs[1])
+    time.sleep(0.3)
+    drop_segments(cluster, VM, "input", "tcp sport 7000-7003")
+    for _, server in pairs[:2]:
+        send_segment(cluster, "internet", server, RST_ACK)
+    send_segment(cluster, VM, pairs[2][0], RST_ACK, sequence_offset=70_000)
+    abort_connection(pairs.pop()[1])
+    time.sleep(5)  # Beyond the fourth probe.
+    wait_until(lambda: len(list_sessions(cluster)) <= len(pairs), "the aborted connection ends")
+    cluster.run_in(VM, "nft", "delete table ip test")
+    for client, server in pairs:
+        assert_delivery(server, client)
+
+
 def test_firewall_that_resets_probes_ends_no_session(start_cluster):
     """A masquerading VM acts thus until its socket's next segment restores the conntrack entry."""
     cluster = start_cluster(shards=2, hosts=1, settings=SETTINGS)

@@ -71,6 +71,9 @@ struct PacketTime {
   uint64_t connection_counter = 0;  // tunnel::ToConnectionCounter() of the send clock.
 };
 
+// What the answers say about an earlier RST that the VM's ACK has not cancelled.
+enum class ProbeAnswer : uint8_t { kNone, kRemoteAck, kReset };
+
 // The probes since a TCP flow's last packet.
 struct SocketProbes {
   static constexpr tunnel::CoarseTime kMaxAckDelay = 16;  // About 1 s.
@@ -79,6 +82,7 @@ struct SocketProbes {
   uint8_t count = 0;
   bool awaits_vm = false;  // It has sent no ACK.
   bool awaits_remote = false;
+  ProbeAnswer answer = ProbeAnswer::kNone;  // The strongest so far.
 };
 
 // Invariant: no SYN or DNS query carries a number for which a notice has been sent.
@@ -145,10 +149,16 @@ struct FlowEntry {
                       : tcp.TrackRemoteAnswer(packet.segment))) {
       return false;
     }
+    const bool is_reset = packet.segment.HasFlag(packet::tcp::kRst);
     if (!is_outbound) probes.awaits_remote = false;
-    if (is_outbound && !packet.segment.HasFlag(packet::tcp::kRst)) probes.awaits_vm = false;
+    if (is_outbound && !is_reset) probes.awaits_vm = false;
     // The remote endpoint's RST needs the same confirmation as any other.
     if (!was_closed && tcp.IsClosed()) RecordPacketTime(now);
+    if (is_reset) {
+      probes.answer = ProbeAnswer::kReset;
+    } else if (!is_outbound && probes.answer == ProbeAnswer::kNone) {
+      probes.answer = ProbeAnswer::kRemoteAck;
+    }
     return true;
   }
 

@@ -137,10 +137,11 @@ void WriteFlow(Memory& memory, HostEntry& host, FlowCommand& command) {
   } else if (command.kind == Kind::kErase) {
     table.EraseEntry(command.cursor, *slot);
   } else {
-    // A packet only postpones an entry's deadline, unless it changes the phase or the number.
+    // A packet only postpones an entry's deadline, unless it changes one of these.
     table.WriteEntry(command.cursor.index, *slot, command.entry,
                      slot->entry.GetPhase() != command.entry.GetPhase() ||
-                         slot->entry.number != command.entry.number);
+                         slot->entry.number != command.entry.number ||
+                         slot->entry.probes.answer != command.entry.probes.answer);
   }
   if (uint32_t* bucket = table.GetBucket(command.packet.id)) {
     table.UnlockBucket(*bucket, command.cursor);

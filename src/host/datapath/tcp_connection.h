@@ -52,9 +52,6 @@ enum class SynKind : uint8_t { kRetransmission, kNew, kAfterClose };
 // `is_after_pause` says that the flow was idle for longer than a segment waits in a VM's queue.
 class TcpConnection {
  public:
-  // Linux takes a difference of up to 3 in a SYN cookie for another MSS index.
-  static constexpr uint32_t kMaxFirstDataOffset = 3;
-
   // `syn` is an initial SYN from the VM.
   SynKind TrackSyn(const TcpSegment& syn) {
     const bool is_closed = GetPhase() == FlowPhase::kClosed;
@@ -159,7 +156,7 @@ class TcpConnection {
   bool IsFirstData(const TcpSegment& segment) const {
     return has_syn_ && !segment.IsEmpty() &&
            packet::IsInRange(segment.sequence, syn_sequence_ + 1,
-                             syn_sequence_ + 1 + kMaxFirstDataOffset);
+                             syn_sequence_ + 1 + packet::kMaxFirstDataOffset);
   }
 
   // Whether the last segment in either direction was a redundant ACK of an open connection. A
@@ -188,11 +185,10 @@ class TcpConnection {
            (has_seen_reset_ || has_vm_fin_ || has_remote_fin_ || is_syn_pending_ ||
             !has_vm_acked_ || remote_ack_ != vm_end_ || highest_end_ != vm_ack_);
   }
-  // A server that may have no socket yet could take a probe for the ACK of a SYN cookie.
+  // While a SYN cookie may be valid, a server's RST does not prove that it will have no socket.
   bool CanProbeRemote(bool has_cookie_expired) const {
-    return has_vm_acked_ && !is_syn_pending_ && !IsClosed() &&
-           (!has_syn_ || !FollowsSyn(remote_ack_) || has_remote_sent_data_ ||
-            (has_cookie_expired && remote_ack_ != vm_end_));
+    return has_vm_acked_ && !is_syn_pending_ &&
+           (IsClosed() || !MayRemoteLackSocket() || (has_cookie_expired && remote_ack_ != vm_end_));
   }
   bool IsClosed() const {
     return is_refused_ || IsResetByRemote() || IsResetByVm() || AreBothFinsAcked();
@@ -203,7 +199,10 @@ class TcpConnection {
     return {vm_ack_ - 1, vm_ack_ - 1, remote_ack_, remote_window_, packet::tcp::kAck};
   }
   TcpSegment GetRemoteProbe() const {
-    return {remote_ack_ - 1, remote_ack_ - 1, vm_ack_, vm_window_, packet::tcp::kAck};
+    // The server must not take it for the ACK of a SYN cookie.
+    const uint32_t sequence =
+        remote_ack_ - 1 - (MayRemoteLackSocket() ? packet::kMaxFirstDataOffset : 0);
+    return {sequence, sequence, vm_ack_, vm_window_, packet::tcp::kAck};
   }
   void TrackVmProbe() { is_handshake_ack_overdue_ = true; }
 
@@ -246,6 +245,9 @@ class TcpConnection {
   uint32_t GetSynEnd() const { return syn_sequence_ + 1 + syn_data_size_; }
   bool FollowsSyn(uint32_t sequence) const {
     return packet::IsInRange(sequence, syn_sequence_ + 1, GetSynEnd());
+  }
+  bool MayRemoteLackSocket() const {
+    return has_syn_ && FollowsSyn(remote_ack_) && !has_remote_sent_data_;
   }
   bool IsRemoteFinAcked() const { return has_remote_fin_ && vm_ack_ == remote_fin_end_; }
 
