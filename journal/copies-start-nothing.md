@@ -58,6 +58,20 @@ This includes DNS, whose sessions a notice can end. The margin is now the delay 
 The price: a flow without a reply loses its copies for 1 s instead of 50 ms after its start, and after a replica's snapshot. The larger margin also fixed seed 2007066,
 in which a deposed owner refused a ping whose session its successor had committed 140 ms earlier. That remains possible if the owner stays unaware for over a second.
 
+## Still refused and delivered
+
+`RefusedCopyTest.DeposedOwnerRefusesNoDatagramThatItsSuccessorDelivers` reproduces that case, and is expected to fail. A datagram that times out in a lookup is the same kind:
+the shard that counts it cannot see the session, and without a reply the host does not know that there is one.
+
+| Option, not built | Fault |
+|---|---|
+| Only answered flows keep their copies | See above. It is the only exact rule, and would delete the commit times |
+| The host also marks a flow that is older than the margin | A one-way flow that is refused for over a second would no longer be counted, in every outage of a buddy |
+
+## Large packets
+
+The host marks a whole large packet as first data, and a replay cut each of its segments, up to 64 KB. The shard now compares a segment with the start of the packet's range.
+
 ## A killed process
 
 XDP reported a stopped worker only after its heartbeat of 60 ms, and the first packets of that time were lost. The process now holds a robust mutex in the fast path's tables, which the kernel marks

@@ -1,7 +1,10 @@
 // No packet counts as refused if a copy of it reaches the server (P4). Each test makes a router or
 // a buddy replay first packets that have also arrived, and would give the two different results.
 
+#include <gtest/gtest-spi.h>
+
 #include "sim/delivery_checker.h"
+#include "sim/frames.h"
 #include "sim/scenarios/ownership_scenario.h"
 #include "tunnel/datagram.h"
 
@@ -218,6 +221,42 @@ TEST(RefusedCopyTest, NewOwnerDropsTheCopyOfAPacketWhoseSessionWasPendingInItsSn
   sim.network().RemoveRule(store_cut);
   ExpectNoExcess(sim);
   EXPECT_EQ(sim.cluster().refused_flows().size(), 2);
+}
+
+// A known issue, so the test has an expected failure. A has no way to learn of B's session, and
+// without a reply the host cannot tell it that the datagram is no first packet.
+TEST(RefusedCopyTest, DeposedOwnerRefusesNoDatagramThatItsSuccessorDelivers) {
+  const auto count_refusals = [](bool has_reply) {
+    constexpr Node kHost = Node::Host(0);
+    constexpr Node kStaleRouter = Node::Router(1);
+    OwnershipScenario sim({.router_count = 2});
+    sim.CutLinks({kShardA}, {kAllShards, kStore, Node::Router(0)});
+    const auto has_routes = [](const Message& message) {
+      return ContainsFrame(message.datagram, FrameType::kState);
+    };
+    const auto routes = sim.network().HoldMessages(
+        {.from = {kShardB, kShardC, kShardD}, .to = {kStaleRouter}, .filter = has_routes});
+    const auto router_cut = sim.CutLinks({kStaleRouter}, {kHost});
+    EXPECT_TRUE(sim.WaitForRole(kShardB, replication::Role::kOwner));
+    sim.RunFor(1s);
+    const Flow& flow = sim.traffic().OpenFlow(sim.MakeFlowSpec(Protocol::kUdp));
+    sim.RunFor(100ms);
+    if (has_reply) sim.traffic().SendPacket(flow, Side::kServer);
+    sim.RunFor(100ms);
+    sim.network().RemoveRule(router_cut);
+    sim.CutLinks({kHost}, {Node::Router(0)});
+    sim.RunFor(2s);
+    sim.traffic().SendPacket(flow, Side::kVm);
+    sim.RunFor(1ms);
+    sim.CutLinks({kShardA}, {kStaleRouter});
+    sim.network().RemoveRule(routes);
+    sim.RunFor(3s);
+    EXPECT_EQ(flow.server_receive_count, 2);
+    return sim.cluster().refused_flows().size();
+  };
+  ASSERT_EQ(count_refusals(/*has_reply=*/true), 0);
+  const size_t refusal_count = count_refusals(/*has_reply=*/false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal_count, 0), "refusal_count");
 }
 
 }  // namespace
