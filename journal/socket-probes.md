@@ -66,6 +66,20 @@ Now the server is asked whenever the VM has answered nothing.
 The ACK does not cancel the RST, so the VM's later RST still closes. The server gets three of the four probes, over 30 s, so one lost packet decides nothing.
 A server that has acknowledged only the SYN gets a sequence number that no SYN cookie accepts.
 
+## A probe that crosses the next SYN
+
+A masquerading VM's new connection was reset in 1 of 12 captured runs of the churn test. A probe of the tuple's last connection arrived 0.13 ms after the new SYN.
+The socket answered it with a RST, after which the VM's conntrack let the SYN-ACK pass, and rejected the server's next ACK. Linux expects a repeated SYN there, because it takes such an ACK for the server's challenge.
+
+| Option | Result |
+|---|---|
+| Check the entry again just before the write | The probe and the SYN still cross in the guest's queues |
+| Drop a SYN while a probe is unanswered | Costs a second on each VM whose firewall is silent |
+| Ask the server first, whose answer the host can consume without a race | A packet to the internet for each abort |
+| **Withhold one SYN-ACK between that RST and the next SYN** | Chosen. Linux repeats the SYN within a few milliseconds. It also covers a server's or a replay's stale segment |
+
+It does not help if the SYN-ACK has passed the host before the guest has answered the probe, which needs a server that is closer than the guest's own delay.
+
 ## Churn
 
 A model tester's workload, on four VMs: plain, lossy, masquerading, and behind a stateful firewall. Leftovers are counted 4 to 5 minutes after the last close.

@@ -589,6 +589,18 @@ TEST_F(CloseRuleTest, LateAcksOfTheDataBeforeAResetDoNotOverruleIt) {
   }
 }
 
+TEST_F(CloseRuleTest, OneSynAckIsWithheldBetweenTheResetOfAStaleSegmentAndTheNextSyn) {
+  const packet::PacketSpec syn_ack{.tcp_flags = kSynAck, .sequence = 499, .ack = 100};
+  for (const bool repeats_syn : {false, true}) {
+    ++attachment_.move_counter;
+    SendFromVm(tcp::kSyn, 99, 0);
+    SendFromVm(tcp::kRst, 7'000'000, 0);
+    if (repeats_syn) SendFromVm(tcp::kSyn, 99, 0);
+    EXPECT_EQ(IsDelivered(syn_ack), repeats_syn);
+    EXPECT_TRUE(IsDelivered(syn_ack));
+  }
+}
+
 TEST_F(CloseRuleTest, StaleSocketOnTheSameTupleClosesNothing) {
   constexpr uint32_t kStaleNumber = 900'000'000;
   SendFromVm(tcp::kRst | tcp::kAck, kStaleNumber, kStaleNumber);

@@ -7,7 +7,7 @@ import time
 import pytest
 
 from harness.admin_proxy import delay_first_response
-from harness.churn import Churn, abort_connection, assert_delivery
+from harness.churn import Churn, abort_connection, add_namespace, assert_delivery
 from harness.cluster import ISOLATED_OWNER_SETTINGS, SERVER_ADDRESS, run_command
 from harness.waiting import wait_until
 
@@ -212,19 +212,11 @@ def test_tuple_that_was_reused_under_another_agent_keeps_its_session(start_clust
     assert_delivery(server, client)
 
 
-def add_namespace(cluster, cleanup, name, parent, parent_address, address):
-    """Adds the namespace `name`, whose only link leads to `parent`."""
-    full_name = cluster.description["namespace_prefix"] + name
-    run_command("ip", "netns", "add", full_name)
-    cleanup.callback(run_command, "ip", "netns", "delete", full_name, check=False)
-    cluster.run_in(parent, "sh", "-ec", f"""
-        ip link add {name} type veth peer eth0 netns {full_name}
-        ip address add {parent_address}/30 dev {name}
-        ip link set {name} up
-        sysctl net.ipv4.ip_forward=1
-        ip -n {full_name} address add {address}/30 dev eth0
-        ip -n {full_name} link set eth0 up mtu 1400 gso_max_segs 1
-        ip -n {full_name} route add default via {parent_address}""")
+def add_masqueraded_container(cluster, cleanup):
+    add_namespace(cluster, cleanup, "container", VM, "172.17.0.1", "172.17.0.2")
+    cluster.run_in(VM, "nft", """add table ip test;
+        add chain ip test output { type nat hook postrouting priority srcnat; };
+        add rule ip test output oifname eth0 masquerade""")
 
 
 def start_churn(cluster, cleanup, loss_percent=0, masquerades=False, uses_cookies=False,
@@ -236,10 +228,7 @@ def start_churn(cluster, cleanup, loss_percent=0, masquerades=False, uses_cookie
         add rule ip test forward numgen random mod 100 < {loss_percent} drop""")
     client = "container" if masquerades else VM
     if masquerades:
-        add_namespace(cluster, cleanup, client, VM, "172.17.0.1", "172.17.0.2")
-        cluster.run_in(VM, "nft", """add table ip test;
-            add chain ip test output { type nat hook postrouting priority srcnat; };
-            add rule ip test output oifname eth0 masquerade""")
+        add_masqueraded_container(cluster, cleanup)
     for namespace, settings in {
             client: ["ip_local_port_range=40000 40199", "tcp_tw_reuse=1", "tcp_fastopen=1"],
             "server": [f"tcp_syncookies={2 if uses_cookies else 0}", "tcp_fastopen=2"]}.items():
@@ -251,9 +240,12 @@ def start_churn(cluster, cleanup, loss_percent=0, masquerades=False, uses_cookie
     return churn
 
 
-def check_churn(churn):
+def check_churn(churn, unseen_aborts=frozenset()):
+    """A session of `unseen_aborts` may stay for as long as its server's socket."""
     assert churn.stop() > 500
-    wait_until(lambda: not churn.list_dead_sessions(), "every session has a socket", 40, 1)
+    wait_until(lambda: churn.list_dead_sessions() <= (
+        unseen_aborts and unseen_aborts & churn.list_half_open_sessions()),
+        "every session has a socket", 40, 1)
     time.sleep(3)  # Exceeds timeouts.tcp_closed.
     assert churn.audit_live_connections() > 100
 
@@ -270,9 +262,12 @@ def test_sessions_equal_the_sockets_after_churn_with_faults(start_cluster, clean
     cluster = start_cluster(shards=3, settings={**SHORT_TIMERS, "timeouts.tcp_closed": "2s"})
     churn = start_churn(cluster, cleanup)
     for run_fault in (lambda: cluster.run("cluster", "kill", "host-0"),
-                      lambda: cluster.start_node("host-0"), lambda: move_vm(cluster),
-                      lambda: crash_owner(cluster)):
+                      lambda: cluster.start_node("host-0"), lambda: move_vm(cluster)):
         time.sleep(1)
         run_fault()
+    # The move replaces the VM's device. A RST of that moment reaches no host, and is not repeated.
+    unseen_aborts = churn.list_half_open_sessions()
     time.sleep(1)
-    check_churn(churn)
+    crash_owner(cluster)
+    time.sleep(1)
+    check_churn(churn, unseen_aborts)

@@ -9,12 +9,13 @@ import pytest
 from harness.churn import abort_connection, assert_delivery
 from harness.cluster import SERVER_ADDRESS
 from harness.waiting import wait_until
-from test_closes import VM, connect_pair, count_received_segments, list_sessions
+from test_closes import (VM, add_masqueraded_container, connect_pair, count_received_segments,
+                         list_sessions)
 
 SETTINGS = {"timeouts.tcp_closed": "1s", "timeouts.tcp_opening": "2s"}
 TCP_REPAIR, TCP_REPAIR_QUEUE, TCP_QUEUE_SEQ = 19, 20, 21
 RECEIVE_QUEUE, SEND_QUEUE = 1, 2
-ACK, RST_ACK = 0x10, 0x14
+FIN, SYN, RST, ACK, RST_ACK = 0x01, 0x02, 0x04, 0x10, 0x14
 
 
 def get_sequence_numbers(connection):
@@ -28,21 +29,24 @@ def get_sequence_numbers(connection):
     return numbers
 
 
-def send_segment(cluster, namespace, connection, flags, sequence_offset=0, ack_offset=0):
-    """Sends a segment of `connection` that its socket does not know of."""
-    source, source_port = connection.getsockname()
-    destination, destination_port = connection.getpeername()
-    sequence, ack = get_sequence_numbers(connection)
-    start = struct.pack("!HHIIBBH", source_port, destination_port,
-                        (sequence + sequence_offset) % 2**32, (ack + ack_offset) % 2**32,
+def build_segment(source, destination, flags, sequence, ack):
+    start = struct.pack("!HHIIBBH", source[1], destination[1], sequence % 2**32, ack % 2**32,
                         0x50, flags, 64)
-    pseudo_header = (socket.inet_aton(source) + socket.inet_aton(destination)
+    pseudo_header = (socket.inet_aton(source[0]) + socket.inet_aton(destination[0])
                      + struct.pack("!HH", socket.IPPROTO_TCP, 20))
     checksum = 0xffff - sum(struct.unpack("!14H", pseudo_header + start)) % 0xffff
+    return start + struct.pack("!HH", checksum, 0)
+
+
+def send_segment(cluster, namespace, connection, flags, sequence_offset=0, ack_offset=0):
+    """Sends a segment of `connection` that its socket does not know of."""
+    source, destination = connection.getsockname(), connection.getpeername()
+    sequence, ack = get_sequence_numbers(connection)
     with cluster.enter_namespace(namespace), \
             socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_TCP) as raw:
-        raw.bind((source, 0))
-        raw.sendto(start + struct.pack("!HH", checksum, 0), (destination, 0))
+        raw.bind((source[0], 0))
+        raw.sendto(build_segment(source, destination, flags, sequence + sequence_offset,
+                                 ack + ack_offset), (destination[0], 0))
 
 
 def drop_segments(cluster, namespace, hook, condition):
@@ -99,6 +103,38 @@ def test_firewall_that_resets_probes_ends_no_session(start_cluster):
     time.sleep(4)
     cluster.run_in(VM, "nft", "delete table ip test")
     assert_delivery(server, client)
+
+
+def test_stale_segment_that_crosses_a_syn_breaks_no_masqueraded_connection(start_cluster, cleanup):
+    """A probe of the tuple's last connection can be that segment. The test is the server."""
+    cluster = start_cluster(shards=2, hosts=1)
+    add_masqueraded_container(cluster, cleanup)
+    drop_segments(cluster, "internet", "output", "tcp sport 7000 tcp flags rst")
+    server = cluster.create_socket("internet", socket.SOCK_RAW, socket.IPPROTO_TCP)
+    server.bind((SERVER_ADDRESS, 0))
+
+    def receive_segment():
+        packet, (address, _) = server.recvfrom(200)
+        port, sequence, flags = struct.unpack_from("!H2xI5xB", packet, 20)
+        return (address, port), sequence, flags
+
+    def reply(flags, sequence, ack):
+        server.sendto(build_segment((SERVER_ADDRESS, 7000), peer, flags, sequence, ack), peer)
+
+    client = cluster.create_socket("container")
+    client.setblocking(False)
+    client.connect_ex((SERVER_ADDRESS, 7000))
+    peer, syn_sequence, _ = receive_segment()
+    reply(ACK, 1000, syn_sequence - 9_000_000)
+    while receive_segment()[2] != RST:
+        pass
+    reply(SYN | ACK, 9_000_000, syn_sequence + 1)
+    while receive_segment()[2] != ACK:
+        reply(SYN | ACK, 9_000_000, syn_sequence + 1)
+    client.settimeout(5)
+    client.send(b"request")
+    reply(FIN | ACK, 9_000_001, syn_sequence + 1 + len(b"request"))
+    assert client.recv(1) == b""
 
 
 def test_socket_that_ends_without_a_segment_loses_its_session(start_cluster):

@@ -55,6 +55,7 @@ class TcpConnection {
   // `syn` is an initial SYN from the VM.
   SynKind TrackSyn(const TcpSegment& syn) {
     const bool is_closed = GetPhase() == FlowPhase::kClosed;
+    awaits_repeated_syn_ = false;
     if (has_syn_ && syn.sequence == syn_sequence_ && !is_closed &&
         (is_syn_pending_ || !has_vm_acked_)) {
       is_syn_pending_ = true;  // It keeps `syn_data_size_`: Linux omits Fast Open data here.
@@ -98,6 +99,10 @@ class TcpConnection {
   // Returns false if the VM must not get `segment`. A run of three duplicate ACKs, in either
   // direction, shortens the timeout of a conntrack to 300 s, and replays would cause such runs.
   bool TrackInbound(const TcpSegment& segment, bool is_copy, bool is_after_pause) {
+    if (awaits_repeated_syn_ && segment.HasFlag(packet::tcp::kSyn)) {
+      awaits_repeated_syn_ = false;
+      return false;
+    }
     if (is_copy && IsRepeatedData(segment, in_order_end_)) return false;
     const bool is_redundant_ack = IsRedundantAck(segment);
     // Originals follow their copies if a shard was only paused.
@@ -343,6 +348,7 @@ class TcpConnection {
   void TrackOutboundReset(const TcpSegment& reset) {
     const uint32_t sequence = reset.sequence;
     if (GetPhase() == FlowPhase::kOpening && FollowsSyn(sequence)) return RefuseSyn();
+    awaits_repeated_syn_ |= is_syn_pending_ && !reset.HasFlag(packet::tcp::kAck);
     if (!is_tracking_) return;
     if (sequence == vm_end_) {
       is_reset_by_vm_ = true;
@@ -455,6 +461,10 @@ class TcpConnection {
 
   bool has_syn_ : 1 = false;
   bool is_syn_pending_ : 1 = false;
+  // The connecting socket has reset a segment of the tuple's last connection, such as a probe that
+  // crossed its SYN. A conntrack in the VM then counts the connection as closed until the SYN is
+  // repeated, which Linux does at once. An earlier SYN-ACK would open a connection that it resets.
+  bool awaits_repeated_syn_ : 1 = false;
   bool is_refused_ : 1 = false;  // Either endpoint has reset the SYN. Excludes `is_tracking_`.
   bool is_tracking_ : 1 = false;
   bool is_handshake_ack_overdue_ : 1 = false;

@@ -22,6 +22,22 @@ PortPair = tuple[int, int]  # The client's port and the server's.
 Ending = Callable[[socket.socket, socket.socket], None]
 
 
+def add_namespace(cluster: Cluster, cleanup: contextlib.ExitStack, name: str, parent: str,
+                  parent_address: str, address: str) -> None:
+    """Adds the namespace `name`, whose only link leads to `parent`."""
+    full_name = cluster.description["namespace_prefix"] + name
+    run_command("ip", "netns", "add", full_name)
+    cleanup.callback(run_command, "ip", "netns", "delete", full_name, check=False)
+    cluster.run_in(parent, "sh", "-ec", f"""
+        ip link add {name} type veth peer eth0 netns {full_name}
+        ip address add {parent_address}/30 dev {name}
+        ip link set {name} up
+        sysctl net.ipv4.ip_forward=1
+        ip -n {full_name} address add {address}/30 dev eth0
+        ip -n {full_name} link set eth0 up mtu 1400 gso_max_segs 1
+        ip -n {full_name} route add default via {parent_address}""")
+
+
 def abort_connection(connection: socket.socket) -> None:
     connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
     connection.close()
@@ -68,6 +84,8 @@ ENDINGS: list[Ending] = [_close_in_turn, _close_both, _abort_idle, _abort_after_
 class Churn:
     """Each thread connects to a listener of its own, and leaves some connections open."""
 
+    half_closed_fraction = 0.5  # Of those.
+
     def __init__(self, cluster: Cluster, client_namespace: str, server_namespace: str,
                  server_address: str, uses_fast_open: bool = False) -> None:
         self._cluster = cluster
@@ -99,18 +117,46 @@ class Churn:
 
     def list_dead_sessions(self) -> set[PortPair]:
         """Those for which the client has no socket."""
-        with self._cluster.enter_namespace(self._client_namespace):
-            lines = run_command("ss", "-Htn", "exclude", "time-wait").stdout.splitlines()
-        open_pairs = {(_get_port(row[3]), _get_port(row[4])) for row in map(str.split, lines)}
-        sessions = self._cluster.run_json("session", "list")["sessions"]
-        return {(_get_port(session["inside"]), _get_port(session["remote"]))
-                for session in sessions} - open_pairs
+        return set(self._map_dead_sessions())
+
+    def list_half_open_sessions(self) -> set[PortPair]:
+        """The dead ones whose server still has an established socket."""
+        dead_sessions = self._map_dead_sessions()
+        server_sockets = {(peer, _get_port(local)) for local, peer
+                          in self._list_sockets(self._server_namespace, "state", "established")}
+        return {pair for pair, public in dead_sessions.items()
+                if (public, pair[1]) in server_sockets}
 
     def audit_live_connections(self) -> int:
         """Returns the number of directions, each of which has delivered a byte."""
         for batch in (self._live_directions[0::2], self._live_directions[1::2]):
             list(self._executor.map(lambda pair: assert_delivery(*pair), batch))
         return len(self._live_directions)
+
+    def run_connection(self, listener: socket.socket, count: int,
+                       generator: random.Random) -> list[socket.socket]:
+        """Returns the sockets that the caller must close."""
+        client, server = self._connect(listener, count)
+        if count % 8 == 0 and count < 64:
+            self._keep_connection(client, server, generator)
+            return []
+        generator.choice(ENDINGS)(*generator.sample([client, server], 2))
+        return [client, server]
+
+    def _list_sockets(self, namespace: str, *conditions: str) -> list[list[str]]:
+        """Returns the local and the remote endpoint of each."""
+        with self._cluster.enter_namespace(namespace):
+            lines = run_command("ss", "-Htn", *conditions).stdout.splitlines()
+        return [line.split()[-2:] for line in lines]
+
+    def _map_dead_sessions(self) -> dict[PortPair, str]:
+        """Returns their public endpoints."""
+        open_pairs = {(_get_port(local), _get_port(peer)) for local, peer
+                      in self._list_sockets(self._client_namespace, "exclude", "time-wait")}
+        sessions = {(_get_port(session["inside"]), _get_port(session["remote"])): session["public"]
+                    for session in self._cluster.run_json("session", "list")["sessions"]
+                    if session["remote"].startswith(f"{self._server_address}:")}
+        return {pair: public for pair, public in sessions.items() if pair not in open_pairs}
 
     def _run_thread(self, index: int) -> int:
         generator = random.Random(index)
@@ -124,13 +170,8 @@ class Churn:
             for count in itertools.count():
                 if self._stop_event.is_set():
                     break
-                client, server = self._connect(listener, count)
-                if count % 8 == 0 and count < 64:
-                    self._keep_connection(client, server, generator)
-                    continue
-                generator.choice(ENDINGS)(*generator.sample([client, server], 2))
                 # The peer of an aborted socket stays open for a while, and sends nothing.
-                recent_sockets.extend([client, server])
+                recent_sockets.extend(self.run_connection(listener, count, generator))
                 while len(recent_sockets) > 32:
                     recent_sockets.popleft().close()
         self._kept_sockets.extend(recent_sockets)
@@ -139,7 +180,7 @@ class Churn:
     def _keep_connection(self, client: socket.socket, server: socket.socket,
                          generator: random.Random) -> None:
         directions = [(server, client), (client, server)]
-        if generator.random() < 0.5:
+        if generator.random() < self.half_closed_fraction:
             first, second = generator.sample([client, server], 2)
             first.shutdown(socket.SHUT_WR)
             directions = [(second, first)] * 2
