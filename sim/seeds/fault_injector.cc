@@ -60,7 +60,9 @@ std::optional<Fault> FaultInjector::CrashNode() {
     cluster_.ResumeNode(node);
     return std::nullopt;
   }
-  if (node.kind == Node::Kind::kHost && DrawBool(random_, 0.5)) return StopAndIsolateHost(node);
+  if (node.kind == Node::Kind::kHost && DrawBool(random_, 0.5)) {
+    return plan_.loses_hosts ? CrashHost(node) : StopAndIsolateHost(node);
+  }
   StopNode(node);
   Fault fault = DescribeNodeFailure(node, [this, node] { cluster_.StartNode(node); });
   if (node.kind == Node::Kind::kShard) fault.crashed_shard = node;
@@ -133,8 +135,18 @@ void FaultInjector::StopNode(Node node) {
   cluster_.KillProcess(node);
 }
 
-// To the other nodes this equals the loss of the machine. A real loss would end the host's VMs, so
-// no checker could follow their flows after the restart.
+// Each VM restarts with its host, or is restored from a saved state with its connections.
+Fault FaultInjector::CrashHost(Node host) {
+  ++simulation_.counters()["lost_hosts"];
+  cluster_.CrashNode(host);
+  for (int tenant = 1; tenant <= plan_.options.tenant_count; ++tenant) {
+    simulation_.traffic().LoseHostEntries(simulation_.GetVm(tenant, host.index).id,
+                                          /*restarts_vm=*/DrawBool(random_, 0.5));
+  }
+  return Fault{[this, host] { cluster_.StartNode(host); }};
+}
+
+// To the other nodes this equals the loss of the machine, but the host keeps its tables.
 Fault FaultInjector::StopAndIsolateHost(Node host) {
   ++simulation_.counters()["isolated_hosts"];
   cluster_.KillProcess(host);

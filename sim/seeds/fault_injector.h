@@ -55,6 +55,7 @@ class FaultInjector {
   // The loss of the process alone or, except for a host, of the machine.
   void StopNode(Node node);
   Fault StopAndIsolateHost(Node host);
+  Fault CrashHost(Node host);
   Fault DescribeNodeFailure(Node node, std::function<void()> undo) const;
   std::function<void()> MakeRuleRemoval(Network::RuleId rule);
   Selector DrawDirection(std::vector<Node> first, std::vector<Node> second);

@@ -66,6 +66,7 @@ SeedPlan DrawSeedPlan(uint64_t seed) {
   // Half of the seeds reuse ports as early as possible during their faults.
   if (seed % 2 == 0) plan.options.shard.slice.nat.outage_extension = 0s;
   DrawFastPathOptions(random, plan);
+  plan.loses_hosts = seed % 3 != 0;
   plan.has_restarts = seed >= 2 * kFirstAddressSeed;
   plan.changes_addresses = seed / kFirstAddressSeed % 2 == 1;
   return plan;

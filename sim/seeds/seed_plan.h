@@ -22,6 +22,7 @@ struct SeedPlan {
   // Whether a crash may destroy the last replica of a slice.
   bool allows_double_loss = false;
   bool has_restarts = false;      // Of shards' processes, which keep their tables.
+  bool loses_hosts = false;       // With their tables. Otherwise a failed host is only isolated.
   bool has_small_tables = false;  // The fast path's, so that flows are refused for them.
   // Few enough ports to force their reuse, so that any new flow may be refused.
   bool has_scarce_ports = false;

@@ -351,6 +351,7 @@ CounterMap SelectRarePaths(const CounterMap& counters, uint64_t first_seed) {
                                     "sim.lasting_link_cuts",
                                     "sim.killed_processes",
                                     "sim.isolated_hosts",
+                                    "sim.lost_hosts",
                                     "sim.packets_lost_at_failures",
                                     "router.frames_replayed",
                                     "router.next_hop_failures",
