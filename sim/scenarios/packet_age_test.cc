@@ -9,12 +9,15 @@ namespace {
 constexpr Duration kMaxPacketAge = wire::LinkSettings().max_packet_age;
 
 TEST(PacketAgeTest, RepeatedPausesOfEveryShardMakeNoOldPacketAndFewCopies) {
-  for (const uint64_t seed : {1, 2, 3}) {
+  // Repeated pauses lengthen a worker's heartbeat timeout, which only the longer ones exceed.
+  constexpr Duration kLongPause = 250ms;
+  for (const auto& [seed, min_pause] : std::initializer_list<std::pair<uint64_t, Duration>>{
+           {1, 70ms}, {2, 70ms}, {3, 70ms}, {1, kLongPause}, {2, kLongPause}, {3, kLongPause}}) {
     Scenario sim({.seed = seed, .max_clock_drift = 0.02});
     for (uint32_t index = 0; index < 16; ++index) {
       sim.ConnectFlow({sim.GetVm(), packet::Protocol::kUdp, {GetServerAddress(index), 443}});
     }
-    const auto stop_pauses = StartRepeatedPauses(sim, 70ms, 110ms, 20ms);
+    const auto stop_pauses = StartRepeatedPauses(sim, min_pause, min_pause + 40ms, 20ms);
     for (const Time end = sim.now() + 10s; sim.now() < end; sim.RunFor(20ms)) {
       for (const Flow& flow : sim.traffic().flows()) {
         for (const Side side : {Side::kVm, Side::kServer}) sim.traffic().SendPacket(flow, side);
@@ -22,7 +25,8 @@ TEST(PacketAgeTest, RepeatedPausesOfEveryShardMakeNoOldPacketAndFewCopies) {
     }
     stop_pauses();
     ASSERT_TRUE(sim.WaitUntilHealthy());
-    EXPECT_GT(sim.cluster().GetCounter(kAllRouters, "router.next_hop_failures"), 100);
+    EXPECT_GT(sim.cluster().GetCounter(kAllRouters, "router.next_hop_failures"),
+              min_pause == kLongPause ? 100 : 0);
     // Without a lookup, only a router and a relaying buddy retain the original.
     EXPECT_LE(sim.cluster().transit_checker().GetMaxDepartureCount(), 3);
     for (const Flow& flow : sim.traffic().flows()) EXPECT_TRUE(sim.AuditFlow(flow));
