@@ -128,7 +128,7 @@ def print_table(rows: list[Row]) -> None:
                  f"({format_number(min(values))} to {format_number(max(values))})".ljust(48)
                  for side, values in row["runs"].items()]
         ratio = "" if row["ratio"] is None else f"{row['ratio']:.2f}x"
-        print(f"{row['name']:27}{' '.join(cells)}{ratio}".rstrip())
+        print(f"{row['name']:28}{' '.join(cells)}{ratio}".rstrip())
 
 
 def main() -> None:

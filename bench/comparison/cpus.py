@@ -44,6 +44,12 @@ def format_cpu_mask(cpus: Sequence[int]) -> str:
     return sum(1 << cpu for cpu in cpus).to_bytes(4 * (max(cpus) // 32 + 1), "big").hex(",", 4)
 
 
+def spread_flows(namespace: Namespace, device: str) -> None:
+    """Assigns each flow that `device` receives to a CPU by its hash (RPS), as a NIC does."""
+    namespace.run("sh", "-c", f"tee /sys/class/net/{device}/queues/rx-*/rps_cpus",
+                  standard_input=format_cpu_mask(ALL_CPUS))
+
+
 def pin_node(process_id: int, worker_cpu: int, other_cpu: int) -> None:
     for task in Path(f"/proc/{process_id}/task").iterdir():
         is_worker = (task / "comm").read_text().startswith("worker-")

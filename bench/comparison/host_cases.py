@@ -60,11 +60,11 @@ def _measure_cpu_time(arguments: ClusterArguments, attachment: str) -> Figures:
         host_cpu, traffic_cpu, other_cpu = allocator.take_cpus(3)
         cluster = LocalCluster(testbed, *arguments)
         if attachment == "vxlan":
-            route, device = cluster.replace_with_linux_nat(), "eth1"
+            route = cluster.replace_with_linux_nat()
         else:
-            route, device = cluster.add_vm(1, uses_tun=attachment == "tun"), "vm1"
+            route = cluster.add_vm(1, uses_tun=attachment == "tun")
             pin_node(cluster.nodes["host-0"]["pid"], host_cpu, host_cpu)
-        _steer_link(cluster.host, device, route.vm, host_cpu, other_cpu)
+        _steer_link(*route.entry_devices[0], route.vm, host_cpu, other_cpu)
         _steer_link(cluster.host, "eth0", cluster.get_namespace("operator"), host_cpu, other_cpu)
         meter = CpuMeter(testbed, [host_cpu])
         send_mixed = partial(run_traffic, testbed, route, "echo", cpus=[traffic_cpu],

@@ -29,7 +29,6 @@ class LocalCluster:
         self._prefix: str = cluster["namespace_prefix"]
         self.nodes: dict[str, Any] = {node["name"]: node for node in cluster["nodes"]}
         self.host = self.get_namespace("host-0")
-        self.internet = self.get_namespace("internet")
 
     def run_command(self, *arguments: object) -> str:
         return run_command(self._binary, *arguments, *self._flags)
@@ -50,7 +49,7 @@ class LocalCluster:
         if uses_tun:
             self.host.set_sysctls({"net.ipv4.ip_forward": 1})
             self.host.run_ip_commands([f"route add {SERVER_PREFIX} dev tun{tenant}"])
-        return Route(vm, VM_ADDRESS, self.internet, SERVER_PREFIX)
+        return self._make_route(vm, device)
 
     def replace_with_linux_nat(self) -> Route:
         """Stops the nodes, makes shard-0's machine the peer's gateway, and adds a VM."""
@@ -70,4 +69,8 @@ class LocalCluster:
                                for address in linux_gateway.PUBLIC_ADDRESSES)
         vm = self._testbed.add_namespace("vm")
         linux_gateway.connect_vm(self.host, host_address, vm, gateway_address, SERVER_PREFIX)
-        return Route(vm, VM_ADDRESS, self.internet, SERVER_PREFIX)
+        return self._make_route(vm, "eth1")
+
+    def _make_route(self, vm: Namespace, device: str) -> Route:
+        return Route(vm, VM_ADDRESS, self.get_namespace("internet"), SERVER_PREFIX,
+                     ((self.host, device), (self.get_namespace("border-0"), "eth1")))

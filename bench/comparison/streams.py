@@ -1,7 +1,6 @@
 """Real clients in one VM against real servers: iperf3, wrk and ping. No process is pinned."""
 
 import json
-import os
 import re
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -9,12 +8,13 @@ from pathlib import Path
 
 from . import addresses, linux_gateway
 from .cases import Figures
+from .cpus import spread_flows
 from .generator import connect_edge
 from .local_cluster import VM_ADDRESS, LocalCluster
 from .testbed import BenchmarkError, Testbed, open_testbed, wait_until
 from .vm_traffic import UNPINNED, Route, run_traffic
 
-CLIENT_SECONDS = 4
+CLIENT_SECONDS = 3
 IPERF_FLAGS: dict[str, list[str]] = {"upload": [], "download": ["--reverse"]}
 IDLE_RATE = 200
 
@@ -44,28 +44,31 @@ def run_wrk(route: Route, connection_count: int) -> float:
     return float(re.findall(r"Requests/sec:\s+(\S+)", output)[0])
 
 
-def _read_machine_cpu_seconds() -> float:
-    user, nice, system, _, _, irq, softirq = map(int, Path("/proc/stat").read_text().split()[1:8])
-    return (user + nice + system + irq + softirq) / os.sysconf("SC_CLK_TCK")
+def _measure_round_trips(testbed: Testbed, route: Route) -> Figures:
+    ping_output = route.vm.run("ping", "-q", f"-c{IDLE_RATE}", f"-i{1 / IDLE_RATE}",
+                               route.server_prefix[1])
+    echoes = run_traffic(testbed, route, "echo", 1, UNPINNED, rate=IDLE_RATE, packet_size=64)
+    return {"ping_round_trip_ms": float(re.findall(r"= [\d.]+/([\d.]+)/", ping_output)[0]),
+            "udp_round_trip_ms": echoes.median_round_trip_ms}
+
+
+def _measure_rates(route: Route, prefix: str) -> Figures:
+    figures = {}
+    for direction, flags in IPERF_FLAGS.items():
+        report = json.loads(route.vm.run("iperf3", "--json", "--client", route.server_prefix[1],
+                                         "--time", CLIENT_SECONDS, *flags))["end"]
+        figures[f"{prefix}{direction}_gbit_s"] = report["sum_received"]["bits_per_second"] / 1e9
+        figures[f"{prefix}{direction}_retransmits"] = report["sum_sent"]["retransmits"]
+    return figures | {f"{prefix}connections_per_second": run_wrk(route, connection_count=64)}
 
 
 def _run_clients(testbed: Testbed, route: Route) -> Figures:
     start_servers(testbed, route)
-    vm, server = route.vm, route.server_prefix[1]
-    ping_output = vm.run("ping", "-q", f"-c{IDLE_RATE}", f"-i{1 / IDLE_RATE}", server)
-    echoes = run_traffic(testbed, route, "echo", 1, UNPINNED, rate=IDLE_RATE, packet_size=64)
-    figures = {"ping_round_trip_ms": float(re.findall(r"= [\d.]+/([\d.]+)/", ping_output)[0]),
-               "udp_round_trip_ms": echoes.median_round_trip_ms}
-
-    for direction, flags in IPERF_FLAGS.items():
-        machine_start_seconds = _read_machine_cpu_seconds()
-        report = json.loads(vm.run("iperf3", "--json", "--client", server,
-                                   "--time", CLIENT_SECONDS, *flags))["end"]
-        figures[f"{direction}_gbit_s"] = report["sum_received"]["bits_per_second"] / 1e9
-        figures[f"{direction}_retransmissions"] = report["sum_sent"]["retransmits"]
-        machine_seconds = _read_machine_cpu_seconds() - machine_start_seconds
-        figures[f"{direction}_machine_cores"] = machine_seconds / CLIENT_SECONDS
-    return figures | {"connections_per_second": run_wrk(route, connection_count=64)}
+    figures = _measure_round_trips(testbed, route) | _measure_rates(route, "")
+    # So far each sender's CPU has run the whole path, and two that sent for one flow could race.
+    for device in route.entry_devices:
+        spread_flows(*device)
+    return figures | _measure_rates(route, "rps_")
 
 
 def _measure_local_cluster(binary: Path, settings: Sequence[str], uses_peer: bool) -> Figures:
@@ -84,6 +87,7 @@ def _measure_peer(is_segmented: bool) -> Figures:
             connect_edge(gateway, neighbor, side)
             if is_segmented:
                 neighbor.run("ethtool", "-K", side, "tx", "off")
+                neighbor.run("tc", "qdisc", "add", "dev", side, "root", "pfifo", "limit", 10_000)
                 gateway.run("ethtool", "-K", side, "gro", "on")
         host_address = linux_gateway.HOST_ADDRESSES[0]
         host.run_ip_commands([f"address add {host_address} dev lo"])
@@ -93,7 +97,8 @@ def _measure_peer(is_segmented: bool) -> Figures:
         linux_gateway.configure_nat(gateway)
         linux_gateway.connect_vm(host, host_address, vm, addresses.GATEWAY_ADDRESSES["inside"],
                                  addresses.SERVER_PREFIX)
-        return _run_clients(testbed, Route(vm, VM_ADDRESS, internet, addresses.SERVER_PREFIX))
+        return _run_clients(testbed, Route(vm, VM_ADDRESS, internet, addresses.SERVER_PREFIX,
+                                           ((host, "eth1"), (gateway, "outside"))))
 
 
 def list_stream_sides(binary: Path, settings: Sequence[str]) -> dict[str, Callable[[], Figures]]:

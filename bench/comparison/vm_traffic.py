@@ -20,6 +20,8 @@ class Route:
     vm_address: IPv4Address
     internet: Namespace
     server_prefix: IPv4Network
+    # The namespace and name of the device that receives the VM's packets, and of the servers' one.
+    entry_devices: tuple[tuple[Namespace, str], tuple[Namespace, str]]
 
 
 @dataclass(frozen=True)

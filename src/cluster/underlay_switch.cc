@@ -82,6 +82,16 @@ absl::Status SetOffload(const path& network_namespace, const std::string& device
       .status();
 }
 
+// For a device that segments. The segments of six large packets exceed the 256 entries of a ring.
+absl::Status AddTransmitQueues(const path& network_namespace, const std::string& device) {
+  std::string commands = fmt::format("qdisc add dev {} root handle 100: mq\n", device);
+  for (uint32_t queue = 1; queue <= bpf::GetPossibleCpuCount(); ++queue) {
+    commands += fmt::format("qdisc add dev {} parent 100:{:x} pfifo limit {}\n", device, queue,
+                            kPortQueueLength);
+  }
+  return RunBatch("tc", network_namespace, commands);
+}
+
 }  // namespace
 
 absl::StatusOr<UnderlaySwitch> UnderlaySwitch::Open(const Manifest& manifest) {
@@ -130,13 +140,10 @@ absl::Status UnderlaySwitch::PrepareForXdp(const Machine& machine) const {
   RETURN_IF_ERROR(SetOffload(machine.network_namespace, "eth0", "tx", false));
   RETURN_IF_ERROR(AttachFilter(machine.network_namespace, "eth0", BPF_TC_EGRESS,
                                programs_->GetProgramDescriptor("select_queue")));
-  // The segments of six large packets exceed the 256 entries of a ring.
-  std::string commands = fmt::format("qdisc add dev {} root handle 100: mq\n", port);
-  for (uint32_t queue = 1; queue <= bpf::GetPossibleCpuCount(); ++queue) {
-    commands += fmt::format("qdisc add dev {} parent 100:{:x} pfifo limit {}\n", port, queue,
-                            kPortQueueLength);
+  RETURN_IF_ERROR(AddTransmitQueues(switch_namespace, port));
+  if (machine.kind == MachineKind::kHost) {
+    RETURN_IF_ERROR(AddTransmitQueues(machine.network_namespace, "eth0"));
   }
-  RETURN_IF_ERROR(RunBatch("tc", switch_namespace, commands));
   if (manifest_->options.underlay_mtu > kMaxXdpMtu) return absl::OkStatus();
   return os::RunInNetworkNamespace(switch_namespace, [&] { return programs_->AttachTo(port); });
 }
