@@ -7,6 +7,7 @@ One machine carries an eighth of the brief's load, on one kernel and one clock. 
 1. Do the promises hold when shards, routers and generators have kernels and clocks of their own, through a power loss? 8 shards on 10 machines are the smallest such cluster.
 2. Do they hold with 64 shards, 2,000 hosts and 12M sessions, through the loss of a failure domain, and does a packet cost as much CPU as with 8 shards?
 3. Does `peak.toml` give three valid runs in a row on an idle 32-core machine? The development machine is never idle, so this takes one borrowed machine.
+4. Where does the time go at the brief's full rate, beside the hardware's limit? That rate needs about 100 machines. 8 shards at the same rate for each come first, on 14: they test the sizing and give the baseline for CPU.
 
 ## The rig
 

@@ -21,7 +21,8 @@ inline Verdict CheckWholeAndInParts(const Workload& workload, const RunRecord& r
       return 1 + (divides_by_vm ? record.flows[index].vm : index);
     });
     ShareTables(parts, part);
-    const Verdict verdict = CheckRun(workload, part, tier, clock_error, parts);
+    Trace trace;
+    const Verdict verdict = CheckRun(workload, part, tier, clock_error, parts, trace);
     EXPECT_EQ(verdict.invalid_reasons, whole.invalid_reasons);
     ASSERT_EQ(verdict.metrics.size(), whole.metrics.size());
     for (const auto& [metric, value] : whole.metrics)

@@ -3,11 +3,14 @@
 #include <fmt/core.h>
 
 #include "base/ids.h"
+#include "load/checker/flow_trace.h"
 #include "load/checker/predicates.h"
 #include "load/checker/verdict_merge.h"
 
 namespace shardnat::load {
 namespace {
+
+constexpr size_t kMaxTracedExampleCount = 20'000;
 
 Micros GetRestartTime(const ObservedRun& run, const EventRecord& crash) {
   for (const size_t index : run.FindEvents(Action::kRestart)) {
@@ -57,13 +60,15 @@ void CopyCounts(const RunRecord& record, Verdict& verdict) {
 
 Verdict CheckRun(const Workload& workload, const RunRecord& record, Tier tier, Micros clock_error) {
   PartGroup parts;
-  return CheckRun(workload, record, tier, clock_error, parts);
+  Trace trace;
+  return CheckRun(workload, record, tier, clock_error, parts, trace);
 }
 
 Verdict CheckRun(const Workload& workload, const RunRecord& record, Tier tier, Micros clock_error,
-                 PartGroup& parts) {
+                 PartGroup& parts, Trace& trace) {
   const ObservedRun run(workload, record, tier, clock_error, parts);
   Verdict verdict{.events = ListEvents(run)};
+  if (trace.IsOpen()) verdict.max_example_count = kMaxTracedExampleCount;
   verdict.timeline.resize(
       std::chrono::ceil<std::chrono::seconds>(workload.phases.GetEnd()).count());
   CopyCounts(record, verdict);
@@ -73,6 +78,7 @@ Verdict CheckRun(const Workload& workload, const RunRecord& record, Tier tier, M
                            CheckSessionCaps, CheckAdmission, MeasureLoad}) {
     check(run, verdict);
   }
+  if (trace.IsOpen()) TraceFlows(run, verdict, trace);
   MergeVerdicts(parts, verdict);
   CheckValidity(run, verdict);
   return verdict;

@@ -3,6 +3,7 @@
 #include "load/checker/verdict.h"
 #include "load/record/part_group.h"
 #include "load/record/run_record.h"
+#include "load/record/trace.h"
 
 namespace shardnat::load {
 
@@ -10,7 +11,7 @@ namespace shardnat::load {
 // `tier`. Each of `parts` calls it with its own record, after ShareTables(), and gets the verdict
 // on the whole run. `clock_error` bounds the difference between any two of their clocks.
 Verdict CheckRun(const Workload& workload, const RunRecord& record, Tier tier, Micros clock_error,
-                 PartGroup& parts);
+                 PartGroup& parts, Trace& trace);
 
 // The same for a run of one part.
 Verdict CheckRun(const Workload& workload, const RunRecord& record, Tier tier,

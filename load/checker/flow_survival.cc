@@ -118,10 +118,12 @@ bool WasTranslatedByCrashedShard(const ObservedRun& run, const Fault& crash,
 }
 
 // One lost packet that is followed by a delivered one shows that the mapping still exists.
-bool HasLostMapping(const ObservedRun& run, const Fault& crash, const FlowRecord& flow,
-                    const FlowIncidents& incidents) {
+// Returns the evidence of a lost mapping, or an empty string.
+std::string FindLostMapping(const ObservedRun& run, const Fault& crash, const FlowRecord& flow,
+                            const FlowIncidents& incidents) {
   const Micros change_time = incidents.endpoint_change_time;
-  if (change_time != kNoTime && change_time >= crash.interval.begin) return true;
+  if (change_time != kNoTime && change_time >= crash.interval.begin)
+    return "the public endpoint changed";
   const auto is_unexplained = [&](const LostPacket& loss) {
     return loss.time > crash.interval.begin + kRecoveryDeadline && !run.IsLossy(loss.time);
   };
@@ -129,7 +131,10 @@ bool HasLostMapping(const ObservedRun& run, const Fault& crash, const FlowRecord
     return loss.ordinal > flow.last_inbound_ordinal && is_unexplained(loss);
   };
   const std::vector<LostPacket>& losses = incidents.inbound_losses;
-  return FindOutage(losses, is_unexplained) || std::any_of(losses.begin(), losses.end(), is_final);
+  if (const auto loss = std::ranges::find_if(losses, is_final); loss != losses.end())
+    return fmt::format("no reply arrived from {:.3f} s on", ToSeconds(loss->time));
+  const std::optional<Micros> time = FindOutage(losses, is_unexplained);
+  return time ? fmt::format("replies resumed after an outage at {:.3f} s", ToSeconds(*time)) : "";
 }
 
 void CheckCrash(const ObservedRun& run, const Fault& crash, const IncidentMap& incidents,
@@ -138,10 +143,11 @@ void CheckCrash(const ObservedRun& run, const Fault& crash, const IncidentMap& i
   const RunRecord& record = run.GetRecord();
   for (const auto& [index, flow_incidents] : incidents) {
     const FlowRecord& flow = record.flows[index];
-    if (WasTranslatedByCrashedShard(run, crash, flow) &&
-        HasLostMapping(run, crash, flow, flow_incidents)) {
-      verdict.CountViolation(Metric::kLostMappingCount, [&] { return run.DescribeFlow(flow); });
-    }
+    if (!WasTranslatedByCrashedShard(run, crash, flow)) continue;
+    const std::string evidence = FindLostMapping(run, crash, flow, flow_incidents);
+    if (evidence.empty()) continue;
+    verdict.CountViolation(Metric::kLostMappingCount,
+                           [&] { return fmt::format("{}: {}", evidence, run.DescribeFlow(flow)); });
   }
   // The injection takes some time, so the shard's last admission marks the moment of the crash.
   const EventRecord& event = record.events[crash.event_index];

@@ -49,11 +49,12 @@ struct Verdict {
   std::vector<TimelinePoint> timeline;
   CounterMap gateway_counters;
   ClusterTopology topology;
+  size_t max_example_count = kMaxExampleCount;  // For each metric.
 
   // Increments `metric`. `describe` returns a string, and is called only if that is kept.
   template <typename Describe>
   void CountViolation(Metric metric, const Describe& describe) {
-    if (++metrics[metric] <= kMaxExampleCount) examples[metric].push_back(describe());
+    if (++metrics[metric] <= max_example_count) examples[metric].push_back(describe());
   }
 
   template <typename Describe>

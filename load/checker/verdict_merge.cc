@@ -67,6 +67,8 @@ void MergeMetric(Metric metric, double value, const std::vector<std::string>& ex
 void MergeVerdicts(PartGroup& parts, Verdict& verdict) {
   using nlohmann::json;
   parts.ReduceRows(verdict.timeline, MergeTimelinePoint);
+  for (auto& [metric, examples] : verdict.examples)
+    examples.resize(std::min(examples.size(), kMaxExampleCount));
   // Unlike JSON text, CBOR has infinite values.
   std::string own_message;
   json::to_cbor(

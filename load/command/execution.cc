@@ -10,6 +10,7 @@
 #include "load/command/vm_records.h"
 #include "load/faults/event_runner.h"
 #include "load/faults/injector.h"
+#include "load/faults/machine_trace.h"
 #include "load/faults/status_sampler.h"
 #include "load/faults/steal_time.h"
 #include "load/record/shared_tables.h"
@@ -62,12 +63,27 @@ absl::Status CheckSlices(const operations::ClusterStatus& status) {
   return status.store_error.empty() ? absl::OkStatus() : absl::UnavailableError(status.store_error);
 }
 
+// Traces the number of protected slices until that is all of them.
+absl::Status TraceProtection(operations::OperatorClient& client, const ExecutionOptions& options) {
+  return WaitUntilReady(options, [&] {
+    const operations::ClusterStatus status = client.GetStatus();
+    options.trace.WriteRow(
+        "protection",
+        {{"slice_count", status.slices.size()},
+         {"protected_count",
+          std::ranges::count(status.slices, true, &operations::SliceStatus::is_protected)}});
+    return CheckSlices(status);
+  });
+}
+
 // Only for the coordinator. Adds the public prefixes to `prefixes`.
 absl::Status PrepareGateway(const Workload& workload, Deployment& deployment,
                             const ExecutionOptions& options, std::vector<Ipv4Prefix>& prefixes) {
   operations::OperatorClient& client = deployment.GetOperator();
   RETURN_IF_ERROR(
       WaitUntilReady(options, [&] { return AddInitialShards(workload.topology, deployment); }));
+  options.trace.WriteStep("shards added");
+  if (options.trace.IsOpen()) RETURN_IF_ERROR(TraceProtection(client, options));
   if (const std::optional<Ipv4Prefix> pool = GetDedicatedPool(workload)) {
     RETURN_IF_ERROR(AddAddresses(client, *pool, store::SliceKind::kDedicatedGroup));
   }
@@ -79,6 +95,7 @@ absl::Status PrepareGateway(const Workload& workload, Deployment& deployment,
         SetSessionCap(client, workload, group, workload.tenant_groups[group].session_cap));
   }
   RETURN_IF_ERROR(SetSessionCap(client, workload, std::nullopt, std::nullopt));
+  options.trace.WriteStep("tenants configured");
   return WaitUntilReady(options, [&] {
     const operations::ClusterStatus status = client.GetStatus();
     RETURN_IF_ERROR(options.parts.GetCount() == 1 ? status.CheckHealth() : CheckSlices(status));
@@ -191,6 +208,12 @@ absl::StatusOr<RunRecord> RunPhases(const RunContext& context, RunClock& clock,
   start_task([&] { return RunEvents(context, processes); });
   start_task([&] { return processes.SampleProcesses(); });
   start_task([&] { return SampleStealTime(context.clock); });
+  if (context.trace.IsOpen()) {
+    start_task([&] {
+      TraceMachine(context);
+      return RunRecord();
+    });
+  }
   if (!hosts.empty()) start_task([&] { return host_processes.SampleProcesses(); });
   if (context.parts.IsCoordinator()) {
     start_task([&] { return SampleRoutes(context); });
@@ -214,14 +237,17 @@ absl::StatusOr<RunRecord> RunPhases(const RunContext& context, RunClock& clock,
 absl::StatusOr<Execution> ExecuteWorkload(const Workload& workload, Deployment& deployment,
                                           const ExecutionOptions& options) {
   PartGroup& parts = options.parts;
+  options.trace.WriteStep("nodes started");
   std::vector<Ipv4Prefix> prefixes;
   if (parts.IsCoordinator())
     RETURN_IF_ERROR(PrepareGateway(workload, deployment, options, prefixes));
   prefixes = parts.GatherRows(prefixes);
   RETURN_IF_ERROR(parts.GetStatus());
+  options.trace.WriteStep("gateway ready");
   ASSIGN_OR_RETURN(const std::unique_ptr<TrafficDriver> traffic,
                    TrafficDriver::Create(workload, options.seed, deployment.GetFabric(),
                                          options.share, prefixes));
+  options.trace.WriteStep("agents started");
   ASSIGN_OR_RETURN(std::vector<tunnel::AttachmentToken> attachments, traffic->ListAttachments());
   attachments = DivideByPage(parts, attachments);
   // The workload may end with etcd unavailable.
@@ -229,7 +255,9 @@ absl::StatusOr<Execution> ExecuteWorkload(const Workload& workload, Deployment& 
     RecordDetaches(deployment.GetOperator(), attachments).IgnoreError();
   };
   RETURN_IF_ERROR(RecordAttachments(deployment.GetOperator(), attachments));
+  options.trace.WriteStep("VMs recorded");
   RETURN_IF_ERROR(WaitUntilReady(options, [&] { return traffic->CheckReadiness(); }));
+  options.trace.WriteStep("hosts ready");
   RETURN_IF_ERROR(parts.WaitForAllParts());
   const std::set<int> sampled_shards = ListSampledShards(deployment, parts);
   ClusterTopology topology;
@@ -248,10 +276,16 @@ absl::StatusOr<Execution> ExecuteWorkload(const Workload& workload, Deployment& 
                                         ToSeconds(workload.phases.GetEnd()), text));
   };
   report_with_time("ready");
-  const RunContext context{workload, options.seed, clock,           deployment,
-                           parts,    *traffic,     report_with_time};
+  options.trace.WriteRow(
+      "phases", {{"prefill_end_s", ToSeconds(workload.phases.prefill)},
+                 {"measure_begin_s", ToSeconds(workload.phases.GetMeasureInterval().begin)},
+                 {"measure_end_s", ToSeconds(workload.phases.GetMeasureInterval().end)},
+                 {"end_s", ToSeconds(workload.phases.GetEnd())}});
+  const RunContext context{workload, options.seed, clock,         deployment,
+                           parts,    *traffic,     options.trace, report_with_time};
   RunRecord& record = execution.record;
   ASSIGN_OR_RETURN(record, RunPhases(context, clock, sampled_shards, options));
+  options.trace.WriteStep("traffic ended");
   record.topology = std::move(topology);
   ASSIGN_OR_RETURN(const CounterMap kernel_drops, deployment.ReadKernelDrops());
   record.AddGatewayCounters("kernel", GetIncreases(kernel_drops, initial_kernel_drops));

@@ -9,6 +9,7 @@ namespace shardnat::load {
 
 struct ExecutionOptions {
   PartGroup& parts;
+  Trace& trace;
   uint64_t seed = 0;
   TrafficShare share;
   ProgressSink report_progress;

@@ -121,6 +121,8 @@ void AddWorkloadOptions(CLI::App& command, LoadOptions& options) {
       ->allow_extra_args(false);
   command.add_flag("--host-processes", options.has_host_processes,
                    "Run each host agent as a process, with a TUN device for each VM");
+  command.add_flag("--trace", options.writes_trace,
+                   "Also write the measurements that scripts/load-breakdown reads");
   command.add_flag("--check", options.is_check_only, "Only validate the workload file");
   command.add_option("--report-dir", options.report_directory,
                      "Directory of the HTML and JSON reports and the logs [load-reports]");

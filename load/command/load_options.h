@@ -18,6 +18,7 @@ struct LoadOptions {
   bool is_full_size = false;
   bool is_check_only = false;
   bool has_host_processes = false;
+  bool writes_trace = false;
   std::filesystem::path report_directory = "load-reports";
 
   std::optional<int> shard_worker_count;

@@ -167,17 +167,24 @@ absl::StatusOr<RunResult> RunSeed(const Workload& workload, const Variant& varia
   RaiseDescriptorLimit();
   std::optional<os::DeferredInterrupts> interrupts(std::in_place);
   const auto is_interrupted = [&] { return interrupts && interrupts->IsPending(); };
+  Trace trace;
+  if (options.writes_trace) {
+    RETURN_IF_ERROR(trace.Open(options.GetReportPath(
+        fmt::format("-seed-{}-part-{}.jsonl", variant.seed, options.part_index))));
+  }
   std::optional<Layout> layout;
   auto parts = std::make_unique<PartGroup>();
   if (!options.layout_path.empty()) {
     ASSIGN_OR_RETURN(layout, LoadLayout(options.layout_path));
     ASSIGN_OR_RETURN(parts, JoinParts(result, options, *layout, is_interrupted));
   }
+  trace.WriteStep("parts connected");
   path state_directory = context.state_directory;
   if (!context.is_state_directory_explicit) {
     ASSIGN_OR_RETURN(state_directory, CreateTemporaryDirectory());
   }
   ExecutionOptions execution_options{.parts = *parts,
+                                     .trace = trace,
                                      .seed = variant.seed,
                                      .share = {.heap_bytes = EstimateHeapBytes(result.workload)},
                                      .report_progress = PrintProgress,
@@ -190,9 +197,11 @@ absl::StatusOr<RunResult> RunSeed(const Workload& workload, const Variant& varia
     CollectLogs(state_directory, options.GetReportPath(fmt::format("-seed-{}-logs", variant.seed)));
   interrupts.reset();
   RETURN_IF_ERROR(execution.status());
+  trace.WriteStep("nodes stopped");
   PrintProgress(fmt::format("checking {} flows", execution->record.flows.size()));
-  result.verdict =
-      CheckRun(result.workload, execution->record, variant.tier, execution->clock_error, *parts);
+  result.verdict = CheckRun(result.workload, execution->record, variant.tier,
+                            execution->clock_error, *parts, trace);
+  trace.WriteStep("flows checked");
   RETURN_IF_ERROR(parts->GetStatus());
   result.start_time = FormatCalendarTime(execution->start_time);
   return result;

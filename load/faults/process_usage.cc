@@ -45,4 +45,30 @@ uint64_t ReadResidentBytes(pid_t pid) {
   return resident_page_count * getpagesize();
 }
 
+std::map<std::string, ThreadTimes> ReadThreadTimes(pid_t pid) {
+  constexpr int kUserTimeColumn = 12;  // Counted from the end of the name.
+  const Duration tick = Duration(1s) / sysconf(_SC_CLK_TCK);
+  std::map<std::string, ThreadTimes> threads;
+  std::error_code error;  // The process may exit at any time.
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/task", pid), error);
+       entry != end(entry); entry.increment(error)) {
+    std::ifstream statistics(entry->path() / "stat");
+    std::string word;
+    std::string name;
+    std::getline(std::getline(statistics, word, '('), name, ')');
+    for (int column = 1; column < kUserTimeColumn; ++column) statistics >> word;
+    int64_t user_tick_count = 0;
+    int64_t system_tick_count = 0;
+    if (!(statistics >> user_tick_count >> system_tick_count)) continue;
+    int64_t runnable_ns = 0;
+    std::ifstream(entry->path() / "schedstat") >> word >> runnable_ns;
+    ThreadTimes& times = threads[name];
+    ++times.thread_count;
+    times.user += user_tick_count * tick;
+    times.system += system_tick_count * tick;
+    times.runnable += runnable_ns * 1ns;
+  }
+  return threads;
+}
+
 }  // namespace shardnat::load

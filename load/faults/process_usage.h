@@ -3,7 +3,9 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <map>
 #include <optional>
+#include <string>
 
 #include "base/time.h"
 #include "os/file_descriptor.h"
@@ -19,5 +21,14 @@ std::optional<Duration> ReadCpuTime(pid_t pid);
 // packet's sender, so ReadCpuTime() omits them.
 Duration ReadBpfRunTime(pid_t pid);
 uint64_t ReadResidentBytes(pid_t pid);
+
+struct ThreadTimes {
+  int thread_count = 0;
+  Duration user{};
+  Duration system{};
+  Duration runnable{};  // Spent waiting for a CPU.
+};
+// The sums over the running threads of process `pid`, by their names.
+std::map<std::string, ThreadTimes> ReadThreadTimes(pid_t pid);
 
 }  // namespace shardnat::load

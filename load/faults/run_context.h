@@ -7,6 +7,7 @@
 #include "load/driver/run_clock.h"
 #include "load/driver/traffic_driver.h"
 #include "load/record/part_group.h"
+#include "load/record/trace.h"
 
 namespace shardnat::load {
 
@@ -22,6 +23,7 @@ struct RunContext {
   PartGroup&
       parts;  // During the run, only the thread that resolves selectors makes collective calls.
   TrafficDriver& traffic;
+  Trace& trace;
   ProgressSink report_progress;
 };
 

@@ -60,6 +60,46 @@ uint64_t CountOwnedSessions(const json& report) {
   return count;
 }
 
+void TraceCounters(const RunContext& context, const json& report, json row) {
+  for (const char* group : {"counters", "drops", "refused"}) {
+    const json counters = report.value(group, json::object());
+    for (const auto& [name, count] : counters.items()) {
+      if (count != 0) row[group][name] = count;
+    }
+  }
+  context.trace.WriteRow("counters", std::move(row));
+}
+
+// Traces a shard's counters in each second, and the state of its slices also when that changes.
+class ShardTracer {
+ public:
+  void TraceReport(const RunContext& context, const json& report) {
+    const Micros time = context.clock.ReadTime();
+    json states = json::object();
+    json row = {{"time_s", ToSeconds(time)}, {"node", report.at("id")}};
+    for (const json& slice : report.at("slices")) {
+      if (slice.at("role") != "owner") continue;
+      states[slice.at("prefix")] = {slice.at("protection"), slice.at("buddy"), slice.at("learner")};
+    }
+    if (std::exchange(states_, states) != states) {
+      json change = row;
+      change["slices"] = std::move(states);
+      context.trace.WriteRow("owned_slices", std::move(change));
+    }
+    if (std::exchange(second_, time / 1s) == time / 1s) return;
+    for (const json& slice : report.at("slices")) {
+      if (slice.at("role") != "owner") continue;
+      row["sessions"][slice.at("prefix")] = {slice.at("session_count"),
+                                             slice.at("pending_session_count")};
+    }
+    TraceCounters(context, report, std::move(row));
+  }
+
+ private:
+  json states_;
+  int64_t second_ = -1;
+};
+
 }  // namespace
 
 absl::StatusOr<std::vector<RouteRecord>> ReadRoutes(const RunContext& context,
@@ -118,6 +158,8 @@ RunRecord CountRouteChanges(const RunContext& context) {
     for (const wire::RouterAddress& address : context.deployment.GetFabric().routers) {
       const absl::StatusOr<json> report = ReadReport(context, ToString(address.id));
       if (!report.ok()) continue;
+      TraceCounters(context, *report,
+                    {{"time_s", ToSeconds(context.clock.ReadTime())}, {"node", report->at("id")}});
       auto& [changes, process_id] = routers[address.id];
       const bool has_restarted = !process_id.is_null() && process_id != report->at("pid");
       process_id = report->at("pid");
@@ -138,11 +180,13 @@ RunRecord SampleShard(const RunContext& context, int shard) {
   CounterAccumulator drops;
   CounterAccumulator owner_changes;
   json incarnation;
+  ShardTracer tracer;
   bool is_first_attempt = true;
   do {
     const absl::StatusOr<json> report = ReadReport(context, GetNodeName(Role::kShard, shard));
     const bool is_baseline = std::exchange(is_first_attempt, false);
     if (!report.ok()) continue;
+    if (context.trace.IsOpen()) tracer.TraceReport(context, *report);
     const bool has_restarted = !is_baseline && incarnation != report->at("incarnation");
     incarnation = report->at("incarnation");
     refusals.AddSample(report->at("refused"), has_restarted);

@@ -1,1 +1,1 @@
-shardnat_add_library(load_record DEPENDS shardnat::load_workload nlohmann_json::nlohmann_json)
+shardnat_add_library(load_record DEPENDS shardnat::load_workload shardnat::os nlohmann_json::nlohmann_json)

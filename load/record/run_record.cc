@@ -108,6 +108,7 @@ void MergeRecord(RunRecord part, RunRecord& total) {
   AppendRows(part.routes, total.routes);
   AppendRows(part.shard_samples, total.shard_samples);
   AddRows(part.buckets, total.buckets);
+  AddRows(part.packet_delays, total.packet_delays);
   AddRows(part.resources, total.resources);
   total.events.resize(std::max(total.events.size(), part.events.size()));
   for (size_t index = 0; index < part.events.size(); ++index) {

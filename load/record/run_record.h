@@ -11,6 +11,7 @@
 
 #include "base/address.h"
 #include "base/counters.h"
+#include "load/record/delay_histogram.h"
 #include "load/workload/workload.h"
 
 namespace shardnat::load {
@@ -222,9 +223,10 @@ struct RunRecord {
   std::deque<GeneratorFlows> generator_flows;
   std::deque<RouteRecord> routes;
   std::deque<ShardSample> shard_samples;
-  std::vector<TrafficBucket> buckets;                        // One for each kBucketDuration.
-  std::vector<ResourceSample> resources;                     // One for each second.
-  std::vector<EventRecord> events;                           // One for each of Workload::events.
+  std::vector<TrafficBucket> buckets;         // One for each kBucketDuration.
+  std::vector<ResourceSample> resources;      // One for each second.
+  std::vector<DelayHistogram> packet_delays;  // Of live flows, for each second of transmission.
+  std::vector<EventRecord> events;            // One for each of Workload::events.
   std::array<uint64_t, kPacketDefectCount> defect_counts{};  // Indexed by PacketDefect.
   ClusterTopology topology;
   CounterMap gateway_counters;  // The nodes' own refusal and drop counters, for diagnosis.

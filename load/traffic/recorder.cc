@@ -60,6 +60,7 @@ TrafficProgress& TrafficProgress::operator+=(const TrafficProgress& other) {
 Recorder::Recorder(const GeneratorConfig& config, FlowTable& flows, PacketOutput& output)
     : config_(config), flows_(flows), output_(output) {
   record_.buckets.resize(GetBucketIndex(config.workload.phases.GetEnd()) + 1);
+  record_.packet_delays.resize(config.workload.phases.GetEnd() / 1s + 1);
 }
 
 void Recorder::RecordScheduledFlow(Micros scheduled_time, Micros open_time) {
@@ -272,6 +273,10 @@ std::optional<Recorder::Delivery> Recorder::RecordDelivery(Micros time, const Pa
   TrafficBucket& bucket = GetBucket(time);
   ++bucket.delivered_packet_count;
   bucket.delivered_byte_count += GetHeaderSize(fields.is_udp) + fields.payload_size;
+  if (const size_t second = transmission.time / 1s;
+      transmission.was_live && second < record_.packet_delays.size()) {
+    record_.packet_delays[second].AddDelay(time - transmission.time);
+  }
 
   FlowRecord& record = flow.record;
   if (message.sender == Side::kServer) {
