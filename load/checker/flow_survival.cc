@@ -18,7 +18,8 @@ constexpr Micros kMinOutageSpan = 200ms;
 
 // What happened to one flow besides its FlowRecord. Most flows have none of this.
 struct FlowIncidents {
-  Micros endpoint_change_time = kNoTime;   // The last packet with another public endpoint.
+  Micros endpoint_change_time = kNoTime;  // The last packet with another public endpoint.
+  StrayPacket first_change{kNoTime};
   std::vector<LostPacket> inbound_losses;  // Ordered by ordinal.
 };
 using IncidentMap = std::map<FlowIndex, FlowIncidents>;
@@ -28,7 +29,9 @@ IncidentMap CollectIncidents(const RunRecord& record) {
   for (const StrayPacket& packet : record.stray_packets) {
     const FlowRecord& flow = record.flows[packet.flow];
     if (flow.IsLive(packet.time) && packet.public_endpoint != flow.GetPublicEndpoint()) {
-      incidents[packet.flow].endpoint_change_time = packet.time;
+      FlowIncidents& entry = incidents[packet.flow];
+      entry.endpoint_change_time = packet.time;
+      if (packet.time < entry.first_change.time) entry.first_change = packet;
     }
   }
   for (const LostPacket& packet : record.lost_packets) {
@@ -79,12 +82,14 @@ void CountBrokenFlows(const ObservedRun& run, const IncidentMap& incidents, Verd
            std::any_of(entry->second.begin(), entry->second.end(),
                        [&](Micros time) { return flow.IsLive(time); });
   };
-  const auto find_error = [&](FlowIndex index, const FlowRecord& flow) -> std::string_view {
+  const auto find_error = [&](FlowIndex index, const FlowRecord& flow) -> std::string {
     if (flow.has_received_error) return "the VM received a RST or an ICMP error";
     if (has_server_error(flow)) return "the server received a RST or an ICMP error";
     const auto entry = incidents.find(index);
     if (entry != incidents.end() && entry->second.endpoint_change_time != kNoTime) {
-      return "the public endpoint changed";
+      const StrayPacket& change = entry->second.first_change;
+      return fmt::format("the public endpoint changed to {} at {:.3f} s",
+                         ToString(change.public_endpoint), ToSeconds(change.time));
     }
     return "";
   };
@@ -95,8 +100,8 @@ void CountBrokenFlows(const ObservedRun& run, const IncidentMap& incidents, Verd
   const absl::flat_hash_set<FlowIndex> lossy_flows = FindLateFlowsWithLastingLoss(record);
   for (FlowIndex index = 0; index < record.flows.size(); ++index) {
     const FlowRecord& flow = record.flows[index];
-    const std::string_view error = find_error(index, flow);
-    const std::string_view cause = error.empty() ? find_stall(flow) : error;
+    const std::string error = find_error(index, flow);
+    const std::string_view cause = error.empty() ? find_stall(flow) : std::string_view(error);
     if (!flow.is_established || cause.empty()) continue;
     const bool is_generators = error.empty() && flow.has_late_timer && !lossy_flows.contains(index);
     const auto describe = [&] { return fmt::format("{}: {}", cause, run.DescribeFlow(flow)); };

@@ -23,13 +23,15 @@ void TraceDelays(const ObservedRun& run, Trace& trace) {
   };
   const std::vector<DelayHistogram>& packets = run.GetRecord().packet_delays;
   std::vector<DelayHistogram> first_packets(packets.size());
+  Interval steady = run.GetMeasureInterval();
+  if (!run.GetFaults().empty()) steady.end = run.GetFaults().front().interval.begin;
   std::map<std::optional<Ipv4Prefix>, SliceDelays> slices;
   for (const FlowRecord& flow : run.GetRecord().flows) {
     const Micros delay = flow.admit - flow.start;
     if (const size_t second = flow.start / 1s; second < first_packets.size())
       first_packets[second].AddDelay(delay);
     SliceDelays& slice = slices[run.GetRoutes().FindPrefix(flow.public_address)];
-    if (run.IsSteady(flow.start)) slice.steady_first_packets.AddDelay(delay);
+    if (steady.Contains(flow.start)) slice.steady_first_packets.AddDelay(delay);
     if (flow.is_prefill) slice.last_prefill_time = std::max(slice.last_prefill_time, flow.admit);
   }
   for (size_t second = 0; second < packets.size(); ++second) {

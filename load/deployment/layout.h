@@ -21,7 +21,7 @@ struct LayoutPart {
   std::string failure_domain;  // Of its shards. By default, one of its own.
 };
 
-inline constexpr uint16_t kOverlayReceiverCount = 4;
+inline constexpr uint16_t kOverlayReceiverCount = 6;
 
 struct Layout {
   // A frame waits at most this long for others to the same part.
