@@ -1,6 +1,7 @@
 """`shardnat load` on real processes."""
 
 import json
+import re
 import signal
 import subprocess
 
@@ -107,12 +108,16 @@ def test_parts_keep_the_promises_through_a_cut_and_the_loss_of_a_failure_domain(
         "[[events]]\nat_s = 9\naction = 'crash'\ntarget = 'machine_of:shard:3'\nsilent = true\n",
         "--tier=strict", "--override=topology.shard_count=4",
         "--override=topology.spare_shard_count=0", "--override=phases.measure_s=10",
-        "--shards-per-part=1", "--parts-per-domain=2")
+        "--shards-per-part=1", "--parts-per-domain=2", "--trace")
     metrics = check_report(result)
     assert json.loads(result.stdout)["runs"][0]["events"][1]["description"] == "crash 2 shard nodes"
     assert metrics["refused_packet_count"] > 0
     assert metrics["route_change_count"] > 0
     assert metrics["clock_error_ms"] > 0
+    breakdown = run_command(REPOSITORY / "scripts/load-breakdown", "--steady", "1", "3",
+                            *(tmp_path / "rehearsal").glob("*.jsonl")).stdout
+    assert re.search(r"\| crash 2 shard nodes .*: traffic resumes, ms \| [1-9]", breakdown)
+    assert "| shard: counters.session_created/s | 4 |" in breakdown
 
 
 def test_parts_with_host_processes_leave_a_lost_router(tmp_path):
