@@ -120,9 +120,12 @@ def check_stalled_router_is_restarted(machines):
 
 
 def check_vm_without_routes_is_confined(machines):
+    """For a host that routes its VMs to TUN devices."""
     host, target = machines["host-0"], machines["shard-0"]
     target.run_script("ip route add 10.0.9.2 via 10.1.0.40")
-    host.run_script("""ip netns add vm9
+    host.run_script("""nft --file /usr/share/shardnat/examples/host.nft
+        sysctl net.ipv4.ip_forward=1
+        ip netns add vm9
         ip link add tap-vm9 up type veth peer name eth0 netns vm9
         ip address add 10.0.9.1/30 dev tap-vm9
         ip -n vm9 link set eth0 up
@@ -173,9 +176,6 @@ def test_guide_gives_cluster_that_carries_download_through_rolling_restart(clean
         operator.run_script(f"""cd /etc/shardnat
             curl --fail --cacert admin-ca.crt --oauth2-bearer "$(cat monitoring.token)" \\
               https://{address}:7399/metrics""")
-    check_vm_without_routes_is_confined(machines)
-    # The guide repeats this block whenever the VM starts.
-    host.run_script(next(script for _, script in BLOCKS if "ip rule" in script))
 
     # The download is read in parts, so the connection stays open throughout.
     download = cleanup.enter_context(subprocess.Popen(
@@ -192,5 +192,6 @@ def test_guide_gives_cluster_that_carries_download_through_rolling_restart(clean
         copy.write(download.stdout.read())
     assert compute_checksum(tmp_path / "copy") == checksum
 
+    check_vm_without_routes_is_confined(machines)
     check_optional_privileges(machines)
     check_api_attaches_to_registered_host(machines)

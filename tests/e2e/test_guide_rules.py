@@ -1,6 +1,5 @@
-"""The routes and firewall rules of docs/deployment.md, on the nodes of a local cluster."""
+"""The routes and firewall rules of deploy/examples, on the nodes of a local cluster."""
 
-import re
 import socket
 import struct
 
@@ -10,14 +9,8 @@ from harness.cluster import REPOSITORY, SERVER_ADDRESS, run_command
 from harness.raw_packets import build_udp_fragments, compute_internet_checksum
 
 EXAMPLES = REPOSITORY / "deploy/examples"
-BLOCKS = re.findall(r"^```sh\n(.*?)^```", (REPOSITORY / "docs/deployment.md").read_text(),
-                    re.MULTILINE | re.DOTALL)
 SERVER = (SERVER_ADDRESS, 9000)
 VM_ADDRESS = "10.0.0.2"
-
-
-def find_block(text):
-    return next(block for block in BLOCKS if text in block)
 
 
 def run_script(cluster, node, script):
@@ -26,15 +19,12 @@ def run_script(cluster, node, script):
 
 def prepare_host(cluster, host):
     cluster.run_in(host, "nft", "--file", EXAMPLES / "host.nft")
-    settings = re.search("^printf .*forward=1[^>]*", find_block("host.nft"), re.MULTILINE)[0]
-    run_script(cluster, host, f"{settings} | sysctl --load -")
     cluster.run_in(host, "ip", "route", "add", "default", "via",
                    cluster.describe_node("border-0")["address"])
 
 
 def join_devices(cluster, host, number, address=VM_ADDRESS):
-    run_script(cluster, host, re.sub("^number=.*", f"number={number} address={address}",
-                                     find_block("ip rule"), flags=re.MULTILINE))
+    cluster.run_in(host, "bash", EXAMPLES / "route-vm-to-tun.sh", number, address)
 
 
 @pytest.fixture
@@ -59,7 +49,8 @@ def start_vm(cluster, cleanup):
             ip -n {namespace} link set eth0 mtu {mtu} up
             ip -n {namespace} address add {address}/32 dev eth0
             ip -n {namespace} route add default via 169.254.0.1 dev eth0 onlink""")
-        join_devices(cluster, "host-0", number, address)
+        for _ in range(2):  # The script is repeated whenever the VM starts.
+            join_devices(cluster, "host-0", number, address)
         return name
 
     return start
