@@ -36,7 +36,8 @@ VM_KINDS = [("plain", 0), ("plain", 3), ("nat", 1), ("firewall", 1)]
 
 
 class CountingChurn(Churn):
-    """Continues after a failed connection, which a conntrack in the VM can cause by itself."""
+    """Continues after a failed connection. With SYN cookies, a replayed ACK opens an empty one, on
+    which the server's thread times out."""
 
     connection_count: Any = multiprocessing.Value("q")  # Of all processes.
     errors: list[str]

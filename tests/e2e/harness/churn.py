@@ -174,6 +174,7 @@ class Churn:
                 recent_sockets.extend(self.run_connection(listener, count, generator))
                 while len(recent_sockets) > 32:
                     recent_sockets.popleft().close()
+        listener.close()  # Resets what a failed connection has left in its queue.
         self._kept_sockets.extend(recent_sockets)
         return count
 
