@@ -6,8 +6,9 @@
  *      the latest owner deletes it.
  *   2. No two shards, owners or buddies, can translate the port for different flows.
  *   3. No shard can translate a session whose Delete is committed, after which its tuple may get
- *      another port. Only -DCHECK_DELETES=1 checks this, and applies each DELETE_RULE(name).
- *      The other two must hold without those rules, because another VM's packet deletes at once.
+ *      another port. A session that another VM's packet has displaced is exempt.
+ *
+ * The lease is longer than the port quarantine, so an ordinary quarantine waits for no lease.
  *
  * Each action below is atomic and may happen whenever its guard holds, or never. That covers
  * pauses, partitions, lost messages and false alarms. A process that restarts without its table is
@@ -21,11 +22,26 @@
 #ifndef SHARD_COUNT
 #define SHARD_COUNT  4 /* 3 or 4. */
 #endif
-#ifndef CHECK_DELETES
-#define CHECK_DELETES 0
+/* All of these at once have too many states, so each run adds some to the common actions. */
+#define RESTARTS      1
+#define RESETS        2
+#define DISPLACEMENTS 4
+#define ENDS          8
+#define RETURNS       16
+#define DISMISSALS    32
+#ifndef FEATURES
+#define FEATURES RETURNS
 #endif
+#define HAS(feature) ((FEATURES) & feature)
+
+#ifndef MAX_REVISION
 #define MAX_REVISION 3 /* Writes to the slice record. */
-#define MAX_FLOW     (2 - CHECK_DELETES) /* Flows are numbered from 1. */
+#endif
+/* Flows are numbered from 1. Where each port is freed by a committed Delete, invariant 3 implies
+ * invariant 2, and one flow suffices. */
+#ifndef MAX_FLOW
+#define MAX_FLOW (HAS(RESETS) || HAS(DISPLACEMENTS) -> 2 : 1)
+#endif
 
 #define WAIT_FOR_COMMIT         1  /* Translate only after the Create is acked. */
 #define CONFIRM_AFTER_TAKEOVER  2  /* Translate an unconfirmed session only after an ack. */
@@ -43,9 +59,8 @@
 #define RESET_NEEDS_PROOF       13 /* Reset only when both replicas are known to be gone. */
 #define BUDDY_WAITS_FOR_COMMIT  14 /* A buddy translates only what it knows to be committed. */
 #define GRANT_IN_LOG_ORDER      15 /* A buddy's lease starts once it has the log up to the grant... */
-#define GRANT_ENDS_WITH_LEASE   16 /* ...never outlasts the owner's... */
 #define STORE_GRANTS_NOTHING    17 /* ...and is not renewed by a read of etcd. */
-#define KEEP_AFTER_TAKEOVER     18 /* Delete no session until the earlier leases have ended... */
+#define KEEP_AFTER_TAKEOVER     18 /* Delete no session that a former replica may hold... */
 #define KEEP_AFTER_REPLACEMENT  19 /* ...also from the start of a buddy's replacement, */
 #define STOP_GRANTING           20 /* which stops renewing that buddy's lease... */
 #define REVOKE_DELETES          21 /* ...and revokes the uncommitted Deletes. */
@@ -57,13 +72,21 @@
 #define RESTART_UNCONFIRMS      26 /* It translates no session whose commit was unknown. */
 #define RESTART_KEEPS_RECORD    27 /* It knows the last record, and so which epochs are over. */
 #define RESTART_KEEPS_PROPOSAL  28 /* It commits nothing while a replace_buddy may still apply. */
-#define KEEP_AFTER_RESTART      29 /* It has forgotten the replaced buddies, so every lease counts. */
+#define KEEP_AFTER_RESTART      29 /* It has forgotten the times of the replacements. */
+#define LIST_REPLACED_BUDDY     30 /* The record lists each former replica... */
+#define RESET_LISTS_REPLICAS    31 /* ...also those of a reset, whose XDP programs may run on, */
+#define UNLIST_NEEDS_PROOF      32 /* until its lease has expired or it has returned the lease. */
+#define RETURN_ENDS_LEASE       33 /* A replica disables its table before it returns the lease. */
+#define RETURN_IS_CURRENT       34 /* A return from before the last replacement does not count. */
+#define RETURN_NEEDS_MACHINE    35 /* A later process returns it only on the same machine. */
+#define WITHHOLD_DISPLACED_PORT 36 /* Another VM's packet deletes at once, but frees no port. */
+#define REOPEN_WAITS            37 /* A reset slice opens only without former replicas. */
+#define OLD_TABLE_WAITS_AGAIN   38 /* The owner in between may have missed a session's end. */
 
 #ifndef OMITTED_RULE
 #define OMITTED_RULE 0
 #endif
 #define RULE(name) (OMITTED_RULE != name)
-#define DELETE_RULE(name) (CHECK_DELETES && RULE(name))
 
 /* With -DSWAP_REVISION=n the owner changes only at revision n. That removes behaviors, so it only
  * serves to find a known violation sooner. */
@@ -76,10 +99,13 @@
 #define NOBODY SHARD_COUNT
 #define BIT(s) (1 << (s))
 
-/* APPLIED: a follower has the Create, and has not learned of its commit. */
-mtype = { FREE, CREATING, APPLIED, ACTIVE, DELETING, UNCONFIRMED, QUARANTINED };
+/* APPLIED: a follower has the Create, and has not learned of its commit. CLOSED: by a reset. */
+mtype = { FREE, CREATING, APPLIED, ACTIVE, ENDED, DELETING, UNCONFIRMED, QUARANTINED, CLOSED };
 
-typedef Record { byte revision; byte epoch = 1; byte owner = 0; byte buddy = 1; byte outgoing = NOBODY };
+typedef Record {
+  byte revision; byte epoch = 1; byte owner = 0; byte buddy = 1; byte outgoing = NOBODY;
+  byte former /* The set of former replicas. */
+};
 
 typedef Shard {
   Record view;           /* The slice record as this shard last read it. */
@@ -88,13 +114,16 @@ typedef Shard {
 
   mtype port = FREE;     /* The session table. */
   byte flow;
-  byte older_leases;     /* The set of shards whose lease began before this port's quarantine,
-                          * or before its session's last takeover or replacement. */
+  bool is_inherited;     /* As owner: the session may precede a former replica's replacement. */
+  bool is_displaced;
+  bool waits_one_lease;  /* Before the ended session is deleted, or the withheld port is freed. */
+  bool has_returned;     /* Only without RETURN_IS_CURRENT. */
   byte table_epoch;      /* The epoch of the log that filled the table. */
 
   byte acks;             /* As owner: the set of shards that have acked the whole log. */
   byte learner = NOBODY;
   bool preparing;        /* As owner: the buddy counts as replaced. It precedes `replacing`. */
+  bool has_waited;       /* As owner: one lease has passed since then. */
   bool replacing;        /* As owner: replace_buddy is sent, and its outcome is unknown. */
   bool names_outgoing;   /* As owner: that proposal names the outgoing buddy. */
   byte dismissal         /* The revision at which this shard has learned of its replacement. */
@@ -112,7 +141,7 @@ byte ended_flows;
 byte deleted_flows; /* Their Delete is committed. */
 byte serving_epoch = 1; /* The highest epoch that its owner has read. */
 
-hidden byte i, j, peer, is_new;
+hidden byte i, j, peer;
 
 #define IS_OWNER(s) (!shard[s].crashed && shard[s].view.owner == s)
 #define IS_GONE(s)  (s >= SHARD_COUNT || shard[s].crashed)
@@ -155,10 +184,11 @@ inline check_invariants() {
 
 /* ---- The lease ---- */
 
-inline set_lease(s, value) {
-  shard[s].has_lease = value;
-  for (j : 0 .. SHARD_COUNT - 1) { shard[j].older_leases = shard[j].older_leases & ~BIT(s) }
-}
+inline set_lease(s, value) { shard[s].has_lease = value }
+
+/* The model's only notion of time: a wait outlasts every lease that is not renewed. The wait may
+ * end at any moment, so that covers a renewal during any part of it. */
+inline wait_one_lease() { for (i : 0 .. SHARD_COUNT - 1) { set_lease(i, false) } }
 
 /* A lease only permits translation, so the worst case is to renew it whenever that is possible. */
 inline renew_leases() {
@@ -171,17 +201,6 @@ inline renew_leases() {
          shard[shard[i].view.buddy].dismissal <= shard[i].view.revision)) ->
        set_lease(i, true)
     :: else
-    fi
-  }
-}
-
-/* The lease of f now lasts as long as that of s, so it is older only than what both precede. */
-inline grant_lease(s, f) {
-  shard[f].has_lease = true;
-  for (j : 0 .. SHARD_COUNT - 1) {
-    if
-    :: shard[j].older_leases & BIT(s) -> shard[j].older_leases = shard[j].older_leases | is_new << f
-    :: else -> shard[j].older_leases = shard[j].older_leases & ~BIT(f)
     fi
   }
 }
@@ -200,14 +219,9 @@ inline inform_buddies() {
        fi;
        if
        :: (!HAS_ACK(i, peer) && RULE(GRANT_IN_LOG_ORDER)) ||
-          (shard[i].preparing && DELETE_RULE(STOP_GRANTING))
+          (shard[i].preparing && RULE(STOP_GRANTING))
        :: else ->
-          if
-          :: !RULE(GRANT_ENDS_WITH_LEASE) -> set_lease(peer, true)
-          :: RULE(GRANT_ENDS_WITH_LEASE) && shard[i].has_lease ->
-             is_new = !shard[peer].has_lease; grant_lease(i, peer)
-          :: else
-          fi
+          set_lease(peer, shard[peer].has_lease || shard[i].has_lease)
        fi
     :: else
     fi
@@ -220,74 +234,73 @@ inline inform_buddies() {
 
 /* ---- The session table ---- */
 
-inline free_port(s) { shard[s].port = FREE; shard[s].flow = 0; shard[s].older_leases = 0 }
-
-inline record_older_leases(s) {
-  for (i : 0 .. SHARD_COUNT - 1) {
-    shard[s].older_leases = shard[s].older_leases | (shard[i].has_lease << i)
-  }
+inline free_port(s) {
+  shard[s].port = FREE; shard[s].flow = 0; shard[s].waits_one_lease = false;
+  shard[s].is_inherited = false; shard[s].is_displaced = false
 }
 
-/* The model's only notion of time: a wait outlasts every lease that began before it. */
-inline wait_for_older_leases(s) {
-  for (i : 0 .. SHARD_COUNT - 1) {
-    if
-    :: shard[s].older_leases & BIT(i) -> set_lease(i, false)
-    :: else
-    fi
-  }
+/* Whether, as far as s knows, a replica may translate its session without following its log. */
+#define IS_HELD(s) \
+  (shard[s].is_inherited && (shard[s].view.former || (shard[s].preparing && !shard[s].has_waited)))
+
+inline unconfirm(s) {
+  shard[s].port = UNCONFIRMED; shard[s].is_displaced = false; shard[s].waits_one_lease = false
 }
 
-/* If `condition` holds, the Delete of the session of s waits for the current leases. */
 inline keep_session(s, condition) {
-  if
-  :: shard[s].flow != 0 && condition -> record_older_leases(s)
-  :: else
-  fi
+  shard[s].is_inherited = shard[s].is_inherited || (shard[s].flow != 0 && condition)
 }
-
-inline start_quarantine(s) { free_port(s); shard[s].port = QUARANTINED; record_older_leases(s) }
-
-inline end_quarantine(s) { wait_for_older_leases(s); free_port(s) }
 
 /* ---- The log ---- */
 
 inline log_create(s) {
   flow_count++;
   shard[s].port = CREATING; shard[s].flow = flow_count; shard[s].acks = 0;
-  keep_session(s, shard[s].preparing && DELETE_RULE(KEEP_AFTER_REPLACEMENT))
+  keep_session(s, shard[s].preparing && RULE(KEEP_AFTER_REPLACEMENT))
 }
 
-/* Once a successor serves, the old owner sees no traffic and expires flows that are in use. */
-inline log_delete(s) {
-  wait_for_older_leases(s);
-  shard[s].port = DELETING; shard[s].acks = 0;
+/* Once a successor serves, the old owner sees no traffic and ends flows that are in use. */
+inline end_flow(s, status) {
+  shard[s].port = status; shard[s].acks = 0;
   if
   :: shard[s].view.epoch == serving_epoch -> ended_flows = ended_flows | BIT(shard[s].flow)
   :: else
   fi
 }
 
+inline log_delete(s) { end_flow(s, DELETING) }
+
+/* The session keeps its port for one lease at most, whichever replicas are replaced meanwhile. */
+inline log_end(s) { shard[s].waits_one_lease = true; end_flow(s, ENDED) }
+
+inline displace(s) {
+  shard[s].waits_one_lease = IS_HELD(s) && RULE(WITHHOLD_DISPLACED_PORT);
+  shard[s].is_displaced = true;
+  end_flow(s, DELETING)
+}
+
 inline commit_delete(s) {
-  deleted_flows = deleted_flows | CHECK_DELETES << shard[s].flow;
-  start_quarantine(s)
+  deleted_flows = deleted_flows | !shard[s].is_displaced << shard[s].flow;
+  i = shard[s].waits_one_lease; free_port(s); shard[s].waits_one_lease = i;
+  shard[s].port = QUARANTINED
 }
 
 /* Shard f applies the log of s, or installs its snapshot. */
 inline copy_table(s, f) {
   shard[f].table_epoch = shard[s].view.epoch;
   if
-  :: f == shard[s].learner && DELETE_RULE(SNAPSHOT_ENDS_LEASE) -> set_lease(f, false)
+  :: f == shard[s].learner && RULE(SNAPSHOT_ENDS_LEASE) -> set_lease(f, false)
   :: else
   fi;
+  free_port(f);
   if
-  :: shard[s].port == DELETING -> start_quarantine(f)
+  :: shard[s].port == DELETING -> shard[f].port = QUARANTINED
   :: else ->
      shard[f].port =
        (shard[s].port == CREATING || shard[s].port == UNCONFIRMED -> APPLIED : shard[s].port);
-     shard[f].flow = shard[s].flow;
-     shard[f].older_leases = (shard[s].port == QUARANTINED -> shard[s].older_leases : 0)
-  fi
+     shard[f].flow = shard[s].flow
+  fi;
+  shard[f].waits_one_lease = shard[s].waits_one_lease
 }
 
 inline receive_ack(s, f) { shard[s].acks = shard[s].acks | BIT(f) }
@@ -306,8 +319,20 @@ inline write_record() {
   record.revision++; record.outgoing = NOBODY; proposed_buddy = NOBODY; proposed_outgoing = NOBODY
 }
 
+inline list_former_replica(f, condition) {
+  record.former = record.former | (f != NOBODY && condition) << f
+}
+
 inline apply_replacement() {
+  list_former_replica(record.buddy, RULE(LIST_REPLACED_BUDDY));
+  record.former = record.former & ~BIT(proposed_buddy);
   i = proposed_outgoing; record.buddy = proposed_buddy; write_record(); record.outgoing = i
+}
+
+/* The write changes no replica, so the model spends no revision on it. */
+inline unlist(s, f) {
+  shard[s].view.former = shard[s].view.former & ~BIT(f);
+  record.former = (shard[s].view.revision == record.revision -> shard[s].view.former : record.former)
 }
 
 /* An outgoing buddy that has learned of its replacement acks nothing under an earlier record. */
@@ -321,37 +346,51 @@ inline apply_swap() {
   write_record()
 }
 
-/* Clears the state, so that spin does not distinguish between crashed shards' histories. */
-inline crash(s) {
-  shard[s].crashed = true; shard[s].table_epoch = 0; shard[s].acks = 0;
-  shard[s].view.revision = 0; shard[s].view.epoch = 0;
-  shard[s].dismissal = 0; shard[s].view.owner = NOBODY; shard[s].view.buddy = NOBODY;
-  set_lease(s, false);
-  free_port(s);
+/* Clears what only an owner uses, so that spin does not distinguish between other shards' histories. */
+inline forget_ownership(s) {
+  shard[s].view.revision = 0; shard[s].view.owner = NOBODY; shard[s].view.buddy = NOBODY;
+  shard[s].view.former = 0; shard[s].is_inherited = false; shard[s].acks = 0
+}
+
+/* Its XDP program keeps the table and the lease. */
+inline end_process(s) {
+  shard[s].crashed = true; shard[s].table_epoch = 0; shard[s].view.epoch = 0;
+  shard[s].dismissal = 0; shard[s].waits_one_lease = false;
+  if
+  :: shard[s].port != ACTIVE || !shard[s].has_lease -> lose_table(s)
+  :: else
+  fi;
+  forget_ownership(s);
   drop_learner(s)
 }
+
+/* A reboot, or the next process's XDP program. */
+inline lose_table(s) { set_lease(s, false); free_port(s) }
 
 /* Elsewhere a crash looks like an endless pause, so only this action needs to model it. */
 inline apply_reset(s) {
   for (i : 0 .. SHARD_COUNT - 1) {
     if
-    :: (i == record.owner || i == record.buddy) && RULE(RESET_NEEDS_PROOF) -> crash(i)
+    :: (i == record.owner || i == record.buddy) && RULE(RESET_NEEDS_PROOF) -> end_process(i)
     :: else
     fi
   }
   ended_flows = ended_flows | translated_flows;
+  list_former_replica(record.owner, RULE(RESET_LISTS_REPLICAS));
+  list_former_replica(record.buddy, RULE(RESET_LISTS_REPLICAS));
+  lose_table(s);
+  record.former = record.former & ~BIT(s);
   record.owner = s; record.buddy = NOBODY; record.epoch++;
   write_record();
   read_record(s);
-  start_quarantine(s)
+  shard[s].port = CLOSED
 }
 
 inline prepare_replacement(s) {
   shard[s].preparing = true;
-  keep_session(s, DELETE_RULE(KEEP_AFTER_REPLACEMENT));
+  keep_session(s, RULE(KEEP_AFTER_REPLACEMENT));
   if
-  :: shard[s].port == DELETING && DELETE_RULE(REVOKE_DELETES) ->
-     shard[s].port = UNCONFIRMED; shard[s].acks = 0
+  :: shard[s].port == DELETING && RULE(REVOKE_DELETES) -> unconfirm(s); shard[s].acks = 0
   :: else
   fi
 }
@@ -369,7 +408,7 @@ inline propose_buddy(s, is_planned) {
 inline drop_learner(s) {
   shard[s].acks = shard[s].acks & BIT(shard[s].view.buddy);
   shard[s].learner = NOBODY; shard[s].preparing = false; shard[s].replacing = false;
-  shard[s].names_outgoing = false
+  shard[s].names_outgoing = false; shard[s].has_waited = false
 }
 
 inline step_down(s) {
@@ -381,7 +420,7 @@ inline step_down(s) {
   :: else
   fi;
   if
-  :: shard[s].port == CREATING || shard[s].port == DELETING -> shard[s].port = UNCONFIRMED
+  :: shard[s].port == CREATING || shard[s].port == DELETING -> unconfirm(s)
   :: else
   fi
 }
@@ -392,9 +431,19 @@ inline read_record(s) {
   :: else
   fi;
   keep_session(s, record.owner == s && shard[s].view.epoch != record.epoch &&
-                  DELETE_RULE(KEEP_AFTER_TAKEOVER));
-  shard[s].view.revision = record.revision; shard[s].view.epoch = record.epoch;
-  shard[s].view.owner = record.owner; shard[s].view.buddy = record.buddy;
+                  RULE(KEEP_AFTER_TAKEOVER));
+  if
+  :: record.owner == s && shard[s].view.epoch != record.epoch && shard[s].port == ENDED &&
+     shard[s].table_epoch + 1 < record.epoch -> shard[s].waits_one_lease = RULE(OLD_TABLE_WAITS_AGAIN)
+  :: else
+  fi;
+  shard[s].view.epoch = record.epoch;
+  if
+  :: record.owner == s ->
+     shard[s].view.revision = record.revision; shard[s].view.owner = s;
+     shard[s].view.buddy = record.buddy; shard[s].view.former = record.former
+  :: else -> forget_ownership(s)
+  fi;
   serving_epoch = (IS_OWNER(s) -> record.epoch : serving_epoch);
   /* The other replica has it too: as the previous owner, it logged it. */
   shard[s].port = (IS_OWNER(s) && shard[s].port == APPLIED -> ACTIVE : shard[s].port);
@@ -404,20 +453,17 @@ inline read_record(s) {
 /* The next process has the table and the lease, but no stream and no ack. */
 inline restart(s) {
   if
-  :: (shard[s].port == QUARANTINED -> !RULE(RESTART_KEEPS_RELEASE) : !RULE(RESTART_KEEPS_TABLE)) ->
+  :: (shard[s].flow == 0 -> !RULE(RESTART_KEEPS_RELEASE) : !RULE(RESTART_KEEPS_TABLE)) ->
      free_port(s)
   :: else
   fi;
   if
   :: shard[s].port == CREATING || shard[s].port == DELETING || shard[s].port == APPLIED ->
-     shard[s].port = (RULE(RESTART_UNCONFIRMS) -> UNCONFIRMED : ACTIVE)
+     unconfirm(s); shard[s].port = (RULE(RESTART_UNCONFIRMS) -> UNCONFIRMED : ACTIVE)
   :: else
   fi;
-  if
-  :: shard[s].flow != 0 -> shard[s].older_leases = 0
-  :: else
-  fi;
-  keep_session(s, IS_OWNER(s) && DELETE_RULE(KEEP_AFTER_RESTART));
+  shard[s].is_inherited = false;
+  keep_session(s, IS_OWNER(s) && RULE(KEEP_AFTER_RESTART));
   if
   :: !RULE(RESTART_KEEPS_RECORD) && !IS_OWNER(s) -> shard[s].view.epoch = 0; shard[s].table_epoch = 0
   :: else
@@ -425,7 +471,21 @@ inline restart(s) {
   shard[s].acks = 0; shard[s].learner = NOBODY;
   shard[s].replacing = shard[s].replacing && RULE(RESTART_KEEPS_PROPOSAL);
   shard[s].preparing = shard[s].preparing && shard[s].replacing;
-  shard[s].names_outgoing = false
+  shard[s].names_outgoing = false; shard[s].has_waited = false
+}
+
+/* Each way in which the owner s learns that the former replica f has no lease. */
+#define IS_LISTED(s, f) (IS_OWNER(s) && (shard[s].view.former & BIT(f)))
+inline end_former_lease(s, f) {
+  if
+  :: ACTION(IS_LISTED(s, f), wait_one_lease(); unlist(s, f))
+  :: ACTION(HAS(RETURNS) && IS_LISTED(s, f) && record.owner != f && record.buddy != f,
+            read_record(f); set_lease(f, shard[f].has_lease && !RULE(RETURN_ENDS_LEASE));
+            shard[f].has_returned = !RULE(RETURN_IS_CURRENT); unlist(s, f))
+  :: ACTION(IS_LISTED(s, f) && shard[f].crashed, lose_table(f); unlist(s, f))
+  :: ACTION(IS_LISTED(s, f) && (shard[f].has_returned || !RULE(UNLIST_NEEDS_PROOF) ||
+                                (shard[f].crashed && !RULE(RETURN_NEEDS_MACHINE))), unlist(s, f))
+  fi
 }
 
 active proctype Etcd() {
@@ -448,7 +508,7 @@ end:
    !IS_GONE(f))
 
 #define MAY_PROPOSE                                                                   \
-  (SELF.learner != NOBODY && !SELF.replacing && (SELF.preparing || !CHECK_DELETES) && \
+  (SELF.learner != NOBODY && !SELF.replacing && SELF.preparing && \
    (HAS_ACK(ID, SELF.learner) || !RULE(LEARNER_CATCHES_UP)))
 
 active [SHARD_COUNT] proctype ShardProcess() {
@@ -456,29 +516,45 @@ end:
   do
   /* Sessions. */
   :: ACTION(IS_OWNER(ID) && SELF.port == FREE && flow_count < MAX_FLOW, log_create(ID))
-  :: ACTION(IS_OWNER(ID) && SELF.port == ACTIVE, log_delete(ID))
+  :: ACTION(IS_OWNER(ID) && (SELF.port == ACTIVE || SELF.port == ENDED) && !IS_HELD(ID),
+            SELF.waits_one_lease = false; log_delete(ID))
+  :: ACTION(HAS(ENDS) && IS_OWNER(ID) && SELF.port == ACTIVE && IS_HELD(ID), log_end(ID))
+  :: ACTION(IS_OWNER(ID) && SELF.port == ENDED && !SELF.waits_one_lease, log_delete(ID))
+  :: ACTION(HAS(DISPLACEMENTS) && IS_OWNER(ID) && SELF.port == ACTIVE, displace(ID))
   :: replicate(ID, SELF.view.buddy)
   :: replicate(ID, SELF.learner)
   :: ACTION(IS_ACKED(ID) && (SELF.port == CREATING || SELF.port == UNCONFIRMED), SELF.port = ACTIVE)
   :: ACTION(IS_ACKED(ID) && SELF.port == DELETING, commit_delete(ID))
-  :: ACTION(IS_OWNER(ID) && SELF.port == QUARANTINED, end_quarantine(ID))
+  :: ACTION(IS_OWNER(ID) && SELF.port == QUARANTINED && !SELF.waits_one_lease, free_port(ID))
+  :: ACTION(SELF.waits_one_lease, wait_one_lease(); SELF.waits_one_lease = false)
+  :: ACTION(IS_OWNER(ID) && SELF.port == CLOSED && (SELF.view.former == 0 || !RULE(REOPEN_WAITS)),
+            free_port(ID))
+
+  /* Former replicas. */
+  :: end_former_lease(ID, 0)
+  :: end_former_lease(ID, 1)
+  :: end_former_lease(ID, 2)
+#if SHARD_COUNT == 4
+  :: end_former_lease(ID, 3)
+#endif
 
   /* Replacing the buddy. */
   :: ACTION(MAY_RECRUIT(0), SELF.learner = 0)
   :: ACTION(MAY_RECRUIT(1), SELF.learner = 1)
   :: ACTION(MAY_RECRUIT(2), SELF.learner = 2)
   :: ACTION(MAY_RECRUIT(3) && shard[2].table_epoch != 0, SELF.learner = 3) /* By symmetry. */
-  :: ACTION(CHECK_DELETES && SELF.learner != NOBODY && !SELF.preparing, prepare_replacement(ID))
+  :: ACTION(SELF.learner != NOBODY && !SELF.preparing, prepare_replacement(ID))
+  :: ACTION(HAS(RETURNS) && SELF.preparing && !SELF.has_waited, wait_one_lease(); SELF.has_waited = true)
   :: ACTION(MAY_PROPOSE, propose_buddy(ID, false))
-  :: ACTION(MAY_PROPOSE, propose_buddy(ID, true))
+  :: ACTION(HAS(DISMISSALS) && MAY_PROPOSE, propose_buddy(ID, true))
   :: ACTION(SELF.learner != NOBODY && (!SELF.replacing || !RULE(WAIT_FOR_NEW_REVISION)),
             drop_learner(ID))
 
   /* A restart, learning of a change, and recovering from the loss of both replicas. */
-  :: ACTION(SHARD_COUNT == 3 && !SELF.crashed, restart(ID)) /* With 4 it has too many states. */
+  :: ACTION(HAS(RESTARTS), restart(ID))
   :: ACTION(SELF.view.revision < record.revision && (IS_OWNER(ID) || record.owner == ID),
             read_record(ID))
-  :: ACTION(IS_WRITABLE && MAY_SWAP && ID == 2 && record.owner < 2 && record.buddy < 2,
+  :: ACTION(HAS(RESETS) && IS_WRITABLE && MAY_SWAP && ID == 2 && record.owner < 2 && record.buddy < 2,
             apply_reset(ID))
   od
 }
