@@ -119,7 +119,8 @@ void Cluster::StartShard(Node node, Machine& machine) {
       .endpoint = GetBaseEndpoint(node),
       .worker_count = config.worker_count,
       .prefix = GetShardPrefix(options_, node),
-      .failure_domain = std::to_string(node.index / options_.shards_per_failure_domain)};
+      .failure_domain = std::to_string(node.index / options_.shards_per_failure_domain),
+      .machine_id = ToString(node)};
   store_.ExecuteTransaction(store::PlanRegistration(*store_.state(), registration).value());
 
   StartShardWorkers(node, machine, /*saved=*/nullptr);

@@ -93,20 +93,14 @@ TEST_F(NodeConfigTest, ShortLeaseAndQuarantineChangeNoOtherTimer) {
   EXPECT_EQ(LoadHost(overrides).value().core.link, wire::LinkSettings());
 }
 
-TEST_F(NodeConfigTest, RefusesAQuarantineThatADeposedOwnerCanOutlast) {
-  EXPECT_THAT(LoadShard({"timeouts.port_quarantine=10s"}).status(), FailsWith("failover.lease"));
-  EXPECT_THAT(LoadShard({"failover.lease=20s"}).status(), FailsWith("timeouts.port_quarantine"));
-  EXPECT_THAT(LoadRouter({"failover.max_packet_age=5s"}).status(), FailsWith("bound twice"));
+TEST_F(NodeConfigTest, AcceptsALeaseThatOutlastsTheQuarantine) {
+  EXPECT_EQ(LoadShard({"failover.lease=70m"}).value().core.replication.lease, 70min);
 }
 
 TEST_F(NodeConfigTest, EachTimingRuleNamesItsKeysAndValues) {
-  EXPECT_THAT(LoadHost({"failover.lease=14s"}).status(),
-              FailsWith("timeouts.port_quarantine (15s) must exceed 15.645s, which is 1.05 x "
-                        "(failover.lease (14s) + failover.max_packet_age (900ms))"));
-  EXPECT_THAT(
-      LoadShard({"failover.lease=1s", "failover.max_packet_age=2s", "timeouts.port_quarantine=4s"})
-          .status(),
-      FailsWith("(failover.max_packet_age (2s) + failover.max_packet_age (2s))"));
+  EXPECT_THAT(LoadShard({"failover.max_packet_age=2s", "timeouts.port_quarantine=4s"}).status(),
+              FailsWith("timeouts.port_quarantine (4s) must exceed 4.2s, which is 2.1 x "
+                        "failover.max_packet_age (2s)"));
   EXPECT_THAT(LoadShard({"failover.max_packet_age=4s"}).status(),
               FailsWith("failover.max_packet_age (4s) must be at most 3s"));
   EXPECT_THAT(LoadShard({"failover.max_packet_age=60ms"}).status(),

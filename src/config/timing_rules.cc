@@ -1,7 +1,6 @@
 #include "config/timing_rules.h"
 
 #include <algorithm>
-#include <string_view>
 
 #include "base/status.h"
 
@@ -13,21 +12,6 @@ constexpr double kMaxClockRateRatio = 1.05;
 
 // An older packet would arrive after the 3 s within which a failover must end.
 constexpr Duration kMaxPacketAgeLimit = 3s;
-
-// A packet must have left the gateway before its port is reused. It is at most `max_packet_age` old
-// after a time of `delay`, which the key `delay_key` sets.
-absl::Status CheckQuarantineCovers(const store::PortTiming& timing, std::string_view delay_key,
-                                   Duration delay, std::string_view consequence) {
-  const Duration quarantine = timing.port_quarantine;
-  const Duration age = timing.max_packet_age;
-  const double minimum_s = kMaxClockRateRatio * (ToSeconds(delay) + ToSeconds(age));
-  if (ToSeconds(quarantine) > minimum_s) return absl::OkStatus();
-  return MakeInvalidArgument(
-      "timeouts.port_quarantine ({}) must exceed {:g}s, which is {} x ({} ({}) + "
-      "failover.max_packet_age ({})), or {}",
-      FormatDuration(quarantine), minimum_s, kMaxClockRateRatio, delay_key, FormatDuration(delay),
-      FormatDuration(age), consequence);
-}
 
 absl::Status CheckPacketAge(const wire::LinkSettings& link) {
   const wire::HeartbeatSettings& heartbeat = link.shard_heartbeat;
@@ -55,22 +39,26 @@ absl::Status CheckSuccessor(store::PortTiming holder, const store::PortTiming& s
 
 }  // namespace
 
+// A packet must have left the gateway before its port is reused. It may have been queued in a
+// device for `max_packet_age` before its first arrival.
 absl::Status CheckQuarantine(const store::PortTiming& timing) {
-  RETURN_IF_ERROR(
-      CheckQuarantineCovers(timing, "failover.lease", timing.lease, "a port could be bound twice"));
-  // A reply may have been queued in a device for as long before its first arrival.
-  return CheckQuarantineCovers(timing, "failover.max_packet_age", timing.max_packet_age,
-                               "a reply could reach another flow");
+  const double minimum_s = kMaxClockRateRatio * 2 * ToSeconds(timing.max_packet_age);
+  if (ToSeconds(timing.port_quarantine) > minimum_s) return absl::OkStatus();
+  return MakeInvalidArgument(
+      "timeouts.port_quarantine ({}) must exceed {:g}s, which is {} x failover.max_packet_age "
+      "({}), "
+      "or a reply could reach another flow",
+      FormatDuration(timing.port_quarantine), minimum_s, 2 * kMaxClockRateRatio,
+      FormatDuration(timing.max_packet_age));
 }
 
 absl::Status CheckTimingRules(const ClusterSettings& settings) {
-  RETURN_IF_ERROR(CheckQuarantine(
-      {settings.replication.lease, settings.link.max_packet_age, settings.nat.port_quarantine}));
+  RETURN_IF_ERROR(CheckQuarantine({settings.link.max_packet_age, settings.nat.port_quarantine}));
   return CheckPacketAge(settings.link);
 }
 
 store::PortTiming GetPortTiming(const shard::ShardConfig& config) {
-  return {config.replication.lease, config.link.max_packet_age, config.slice.nat.port_quarantine};
+  return {config.link.max_packet_age, config.slice.nat.port_quarantine};
 }
 
 absl::StatusOr<std::string> AdaptTimingToPeers(const store::ClusterState& state,
@@ -88,17 +76,13 @@ absl::StatusOr<std::string> AdaptTimingToPeers(const store::ClusterState& state,
       nat.port_quarantine_same_remote =
           std::max(nat.port_quarantine_same_remote, nat.port_quarantine);
     }
-    if (!CheckSuccessor(previous, peer).ok()) {
-      config.replication.lease = std::min(previous.lease, peer.lease);
-    }
     const store::PortTiming adapted = GetPortTiming(config);
     if (const absl::Status status = CheckSuccessor(adapted, peer); !status.ok()) {
       return MakeFailedPrecondition("first restart {} with a longer quarantine: its {}",
                                     ToString(id), std::string(status.message()));
     }
     if (adapted == previous) continue;
-    description = fmt::format("failover.lease {} and timeouts.port_quarantine {}, because of {}",
-                              FormatDuration(adapted.lease),
+    description = fmt::format("timeouts.port_quarantine {}, because of {}",
                               FormatDuration(adapted.port_quarantine), ToString(id));
   }
   return description;

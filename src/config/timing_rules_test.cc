@@ -10,13 +10,12 @@ using store::PortTiming;
 using ::testing::HasSubstr;
 
 constexpr ShardId kPeer{1};
-constexpr PortTiming kDefaultTiming{10s, 900ms, 15s};
-constexpr PortTiming kLongTiming{60s, 900ms, 70s};
+constexpr PortTiming kShortTiming{900ms, 3s};
+constexpr PortTiming kLongTiming{3s, 70s};
 
 class AdaptTimingTest : public testing::Test {
  protected:
   absl::StatusOr<std::string> AdaptTiming(PortTiming own, PortTiming peer) {
-    config_.replication.lease = own.lease;
     config_.link.max_packet_age = own.max_packet_age;
     config_.slice.nat.port_quarantine = own.port_quarantine;
     state_.registrations.Put({{.id = config_.id, .timing = own}, {.id = kPeer, .timing = peer}});
@@ -27,19 +26,14 @@ class AdaptTimingTest : public testing::Test {
   shard::ShardConfig config_;
 };
 
-TEST_F(AdaptTimingTest, ShortensLeaseThatOutlastsPeersQuarantine) {
-  EXPECT_THAT(AdaptTiming(kLongTiming, kDefaultTiming).value(), HasSubstr("shard-1"));
-  EXPECT_EQ(GetPortTiming(config_), (PortTiming{10s, 900ms, 70s}));
-}
-
-TEST_F(AdaptTimingTest, LengthensQuarantineThatPeersLeaseOutlasts) {
-  EXPECT_THAT(AdaptTiming(kDefaultTiming, kLongTiming).value(), HasSubstr("shard-1"));
-  EXPECT_EQ(GetPortTiming(config_), (PortTiming{10s, 900ms, 70s}));
+TEST_F(AdaptTimingTest, LengthensQuarantineThatPeersPacketsOutlast) {
+  EXPECT_THAT(AdaptTiming(kShortTiming, kLongTiming).value(), HasSubstr("shard-1"));
+  EXPECT_EQ(GetPortTiming(config_), (PortTiming{900ms, 70s}));
   EXPECT_EQ(config_.slice.nat.port_quarantine_same_remote, 70s);
 }
 
 TEST_F(AdaptTimingTest, KeepsDifferentButCompatibleTimers) {
-  EXPECT_EQ(AdaptTiming(kLongTiming, {10s, 900ms, 70s}).value(), "");
+  EXPECT_EQ(AdaptTiming(kLongTiming, {900ms, 70s}).value(), "");
   EXPECT_EQ(GetPortTiming(config_), kLongTiming);
 }
 
@@ -49,11 +43,11 @@ TEST_F(AdaptTimingTest, IgnoresPeerOfEarlierRelease) {
 
 TEST_F(AdaptTimingTest, IgnoresRemovedPeer) {
   state_.intents.Put({{.id = kPeer, .membership = store::Membership::kRemoved}});
-  EXPECT_EQ(AdaptTiming(kLongTiming, kDefaultTiming).value(), "");
+  EXPECT_EQ(AdaptTiming(kLongTiming, kShortTiming).value(), "");
 }
 
 TEST_F(AdaptTimingTest, RefusesPacketAgeThatOutlastsPeersQuarantine) {
-  EXPECT_THAT(AdaptTiming({10s, 3s, 15s}, {1s, 900ms, 3s}).status().message(),
+  EXPECT_THAT(AdaptTiming({3s, 15s}, kShortTiming).status().message(),
               HasSubstr("first restart shard-1 with a longer quarantine"));
 }
 

@@ -77,6 +77,8 @@ constexpr Definition kSliceMetrics[] = {
     {"uncommitted_record_count", "slice_uncommitted_records",
      "Log records that the buddy has not acknowledged."},
     {"ports", "slice_ports", "Public ports.", "state"},
+    {"retained_port_count", "slice_retained_ports",
+     "Bound ports whose flows have ended or expired, and that wait for a former replica's lease."},
     {"port_utilization", "slice_port_utilization_ratio",
      "The fraction of the ports that is bound or in either quarantine."},
 };

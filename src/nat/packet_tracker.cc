@@ -52,7 +52,7 @@ void PacketTracker::TrackActivity(Time now, Session& session, Time last_packet_t
   if (tick <= session.last_packet_tick) return;
   RecordPacket(now, session, tick);
   // No fast path translates an overdue session, so this packet has preceded that verdict.
-  if (session.idle_state == IdleState::kOverdue) {
+  if (session.IsPastTimeout()) {
     ChangeIdleState(now, session, IdleState::kCurrent);
   } else {
     logger_.ScheduleCheckpoint(now, session);
@@ -62,15 +62,17 @@ void PacketTracker::TrackActivity(Time now, Session& session, Time last_packet_t
 void PacketTracker::AdoptIfOutdated(Time now, Session& session) {
   if (!lifetimes_.IsOutdated(session)) return;
   session.last_packet_tick = lifetimes_.GetLastPacketTick(session);
-  if (session.idle_state != IdleState::kCurrent) ChangeIdleState(now, session, IdleState::kCurrent);
+  if (session.idle_state == IdleState::kCurrent) return;
+  const bool is_dormant = session.idle_state == IdleState::kDormant;
+  ChangeIdleState(now, session, is_dormant ? IdleState::kDormant : IdleState::kCurrent);
 }
 
-void PacketTracker::ChangeIdleState(Time now, Session& session, IdleState state) {
-  lifetimes_.SetIdleState(session, state);
+uint64_t PacketTracker::ChangeIdleState(Time now, Session& session, IdleState state) {
+  table_.SetIdleState(session, state);
   session.is_expiring = false;
   table_.PublishSession(session);
   table_.UpdateTimer(session);
-  logger_.LogUpdate(now, session);
+  return logger_.LogUpdate(now, session);
 }
 
 void PacketTracker::CancelExpiry(Time now, Session& session) {

@@ -37,7 +37,8 @@ class PacketTracker {
 
   // Applies a takeover with Inheritance::kLagging to `session`, unless that has been done.
   void AdoptIfOutdated(Time now, Session& session);
-  void ChangeIdleState(Time now, Session& session, IdleState state);
+  // Returns the index of its record.
+  uint64_t ChangeIdleState(Time now, Session& session, IdleState state);
   // Clears Session::is_expiring.
   void CancelExpiry(Time now, Session& session);
 

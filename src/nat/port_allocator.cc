@@ -318,7 +318,8 @@ PortUsage PortAllocator::GetUsage() const {
       .total_count = ports_.GetPortCount() - pool_.GetDisabledCount(PortState::kUnrestricted) -
                      pool_.GetDisabledCount(PortState::kRestricted),
       .bound_count =
-          pool_.GetEnabledCount(PortState::kBound) + pool_.GetDisabledCount(PortState::kBound)};
+          pool_.GetEnabledCount(PortState::kBound) + pool_.GetDisabledCount(PortState::kBound),
+      .retained_count = retained_count_};
   if (!full_quarantine_deadline_) {
     usage.restricted_count = pool_.GetEnabledCount(PortState::kRestricted);
     usage.free_count = usage.restricted_count + pool_.GetEnabledCount(PortState::kUnrestricted);

@@ -30,6 +30,7 @@ struct PortUsage {
   uint32_t quarantined_count = 0;
   uint32_t free_count = 0;
   uint32_t restricted_count = 0;  // The free ports that are still in a same-remote quarantine.
+  uint32_t retained_count = 0;    // See TenantUsage.
 
   // Restricted ports count as used, because a new flow to the busiest destination may not get one.
   double GetUtilization() const {
@@ -44,10 +45,10 @@ struct TenantUsage {
   uint32_t bound_count = 0;
   uint32_t quarantined_count = 0;
   uint32_t restricted_count = 0;
-  uint32_t ended_count = 0;  // The part of `bound_count` with Session::has_ended.
+  uint32_t retained_count = 0;  // The part of `bound_count` without Session::IsCounted().
 
   // The sessions that count against the tenant's cap.
-  uint32_t GetSessionCount() const { return bound_count - ended_count; }
+  uint32_t GetSessionCount() const { return bound_count - retained_count; }
   // Whether the tenant may take one of a slice's `free_count` ports.
   bool IsWithinShare(uint64_t alpha, uint32_t free_count) const {
     return uint64_t{bound_count} + quarantined_count < alpha * free_count;
@@ -112,8 +113,9 @@ class PortAllocator {
   // `port` must not be bound. Any quarantine is overridden, because the owner's clock decides.
   void BindPort(PortIndex port, TenantId tenant);
   void ReleasePort(Tick now, PortIndex port, const packet::FlowKey& flow, VmId vm);
-  void AdjustEndedCount(TenantId tenant, int change) {
-    tenant_usage_.at(tenant).ended_count += change;
+  void AdjustRetainedCount(TenantId tenant, int change) {
+    tenant_usage_.at(tenant).retained_count += change;
+    retained_count_ += change;
   }
   // Quarantines a port whose session this replica never held. The port must not be bound.
   void AddNewestRelease(const PortRelease& release);
@@ -196,6 +198,7 @@ class PortAllocator {
   std::span<ReleasedPort> released_ports_;
   absl::flat_hash_map<TenantId, TenantUsage> tenant_usage_;
   std::optional<Tick> full_quarantine_deadline_;
+  uint32_t retained_count_ = 0;
 };
 
 }  // namespace shardnat::nat

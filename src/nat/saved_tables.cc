@@ -21,8 +21,7 @@ absl::Status CheckCount(const CheckedWord& word, size_t count, std::string_view 
 }
 
 bool HasValidState(const Session& session) {
-  return session.status != SessionStatus::kFree && session.status <= SessionStatus::kRestoring &&
-         session.idle_state <= IdleState::kRenewing;
+  return session.status != SessionStatus::kFree && session.status <= SessionStatus::kRestoring;
 }
 
 }  // namespace

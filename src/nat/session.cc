@@ -24,7 +24,8 @@ std::string_view GetStateName(const Session& session) {
     return "pending";
   if (session.status == SessionStatus::kDeleting) return "deleting";
   if (session.status == SessionStatus::kUnconfirmed) return "unconfirmed";
-  return session.has_ended ? "ended" : "active";
+  if (session.has_ended) return "ended";
+  return session.IsCounted() ? "active" : "dormant";
 }
 
 }  // namespace shardnat::nat

@@ -34,7 +34,7 @@ inline bool NeedsRenewalFor(const Session& session, const packet::PacketView& pa
 // uncertain in any case.
 uint32_t ComputeChecksum(const Session& session);
 
-// "pending", "active", "ended", "deleting" or "unconfirmed".
+// "pending", "active", "ended", "dormant", "deleting" or "unconfirmed".
 std::string_view GetStateName(const Session& session);
 
 }  // namespace shardnat::nat

@@ -68,7 +68,7 @@ TEST_F(SessionEndTest, InheritedSessionLeavesTheCapAndKeepsItsPortForTheLease) {
   owner_->logger().EndSession(now_, *FindSession());
   RunFor(kLeaseDuration);
   for (const TestReplica* replica : {owner_.get(), buddy_.get()}) {
-    EXPECT_EQ(GetUsage(*replica), (TenantUsage{.bound_count = 1, .ended_count = 1}));
+    EXPECT_EQ(GetUsage(*replica), (TenantUsage{.bound_count = 1, .retained_count = 1}));
   }
   RunFor(3 * kTickDuration);
   for (const TestReplica* replica : {owner_.get(), buddy_.get()}) {

@@ -37,6 +37,9 @@ enum class IdleState : uint8_t {
   // packet must wait until the buddy has left this state.
   kOverdue,
   kRenewing,  // The Update that ends kOverdue may not be committed yet.
+  // It has expired and has left its tenant's cap, but a former replica may have translated its flow
+  // since. So it keeps its port, and a packet renews it as it would an overdue one.
+  kDormant,
 };
 
 enum class SessionMode : uint8_t {
@@ -112,6 +115,11 @@ struct alignas(32) Session : SessionHeader {
   uint32_t checksum = 0;          // See ComputeChecksum().
 
   bool CanTranslate() const { return status == SessionStatus::kLive && !has_ended; }
+  bool IsCounted() const { return !has_ended && idle_state != IdleState::kDormant; }  // By its cap.
+  // Whether later takeovers leave `takeover_tick` as it is.
+  bool IsPastTimeout() const {
+    return idle_state == IdleState::kOverdue || idle_state == IdleState::kDormant;
+  }
   // For a packet that can open a session. Otherwise a late notice could end its connection.
   bool HasCommittedNumber(tunnel::ConnectionNumber number) const {
     return !is_number_uncommitted && number <= connection_number;

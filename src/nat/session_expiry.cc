@@ -86,12 +86,15 @@ void SessionExpiry::HandleTimer(Time now, Tick tick, Session& session, VmProber&
   if (session.status != SessionStatus::kLive) return timers_.SetTimer(session, tick + 1);
   if (session.has_ended || IsVmDetached(now, session)) {
     const uint64_t log_index = logger_.EndSession(now, session, EndReason::kVmDetached);
-    if (session.status == SessionStatus::kLive && log_index != 0) AddToBacklog(log_index);
-    return;
+    if (session.status != SessionStatus::kLive) return;
+    if (log_index != 0) AddToBacklog(log_index);
+    return timers_.SetTimer(
+        session, lifetimes_.GetNextCheckTick(tick, lifetimes_.GetPortReleaseTick(session)));
   }
   if (const std::optional<Time> time = ReadLastPacketTime(now, session)) {
     tracker_.TrackActivity(now, session, *time);
   }
+  if (session.idle_state == IdleState::kDormant) return DeleteAfterLeases(now, tick, session);
 
   const Tick expiry_tick =
       std::max(lifetimes_.GetExpiryTick(session), lifetimes_.GetOutageExpiryTick(session));
@@ -112,7 +115,7 @@ void SessionExpiry::HandleTimer(Time now, Tick tick, Session& session, VmProber&
   } else if (lifetimes_.GetOverdueExpiryTick(session) > tick) {
     tracker_.ChangeIdleState(now, session, IdleState::kOverdue);
   } else {
-    DeleteAfterLeases(tick, session);
+    DeleteAfterLeases(now, tick, session);
   }
 }
 
@@ -131,10 +134,14 @@ bool SessionExpiry::IsBuddyActivityKnown(const Session& session) const {
   return announcement_indexes_.at(table_.GetId(session)) <= reported_index_;
 }
 
-void SessionExpiry::DeleteAfterLeases(Tick tick, Session& session) {
-  const Tick lease_end_tick = lifetimes_.GetDeposedLeaseEndTick(session);
-  if (lease_end_tick > tick) return timers_.SetTimer(session, lease_end_tick);
+void SessionExpiry::DeleteAfterLeases(Time now, Tick tick, Session& session) {
   announcement_indexes_.erase(table_.GetId(session));
+  if (const Tick end_tick = lifetimes_.GetDormancyEndTick(session); end_tick > tick) {
+    if (session.idle_state != IdleState::kDormant) {
+      AddToBacklog(tracker_.ChangeIdleState(now, session, IdleState::kDormant));
+    }
+    return timers_.SetTimer(session, lifetimes_.GetNextCheckTick(tick, end_tick));
+  }
   logger_.Delete(session, ReachabilityChecks::IsUnreachable(session) ? EndReason::kVmUnreachable
                                                                      : EndReason::kIdleTimeout);
 }

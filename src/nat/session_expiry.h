@@ -51,7 +51,7 @@ class SessionExpiry {
   void HandleTimer(Time now, Tick tick, Session& session, VmProber& prober);
   void AnnounceExpiry(Time now, Session& session, VmProber& prober);
   bool IsBuddyActivityKnown(const Session& session) const;
-  void DeleteAfterLeases(Tick tick, Session& session);
+  void DeleteAfterLeases(Time now, Tick tick, Session& session);
 
   SessionTable& table_;
   SessionLogger& logger_;

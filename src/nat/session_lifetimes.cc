@@ -15,18 +15,22 @@ bool SessionLifetimes::SetTimeoutPolicy(const TimeoutPolicy& policy) {
   return true;
 }
 
-void SessionLifetimes::StartOwning(Time now, Inheritance inheritance, Duration lease) {
+void SessionLifetimes::StartOwning(Time now, Inheritance inheritance,
+                                   Duration confirmation_timeout) {
   if (inheritance != Inheritance::kComplete) takeover_tick_ = clock_.ToTick(now) + 1;
   if (inheritance == Inheritance::kLagging) {
     lagging_takeover_tick_ = std::max(takeover_tick_, lagging_takeover_tick_ + 1);
   }
-  lease_tick_count_ = ToTickCount(lease);
+  lease_tick_count_ = confirmation_tick_count_ = ToTickCount(confirmation_timeout);
 }
 
-void SessionLifetimes::SetStaleLease(Time replacement_time, Time end_time) {
+void SessionLifetimes::SetStaleLease(Time replacement_time, Time end_time, Time last_return_time,
+                                     Duration max_duration) {
   const bool exists = end_time != Time::min();
-  buddy_replacement_tick_ = exists ? clock_.ToTick(replacement_time) : 0;
+  replacement_tick_ = exists ? clock_.ToTick(replacement_time) : 0;
   stale_lease_end_tick_ = exists ? clock_.ToTick(end_time) + 1 : 0;
+  last_return_tick_ = last_return_time != Time::min() ? clock_.ToTick(last_return_time) + 1 : 0;
+  lease_tick_count_ = std::max(confirmation_tick_count_, ToTickCount(max_duration));
 }
 
 void SessionLifetimes::RecordCreation(Time now, Session& session) {
@@ -37,6 +41,7 @@ void SessionLifetimes::RecordCreation(Time now, Session& session) {
 
 void SessionLifetimes::SetIdleState(Session& session, IdleState state) {
   if (state == IdleState::kOverdue) session.takeover_tick = GetTakeoverTick(session);
+  if (state == IdleState::kDormant) session.takeover_tick = GetLossTick(session);
   session.idle_state = state;
 }
 
@@ -86,19 +91,44 @@ Tick SessionLifetimes::GetOverdueExpiryTick(const Session& session) const {
   return GetDeadlineTick(GetLastUnloggedPacketTick(session), GetIdleTimeout(session));
 }
 
-Tick SessionLifetimes::GetDeposedLeaseEndTick(const Session& session) const {
-  // A lease that was granted before the session became overdue ends before the session does.
-  const bool is_held_by_replaced_buddy =
-      session.idle_state != IdleState::kOverdue && session.creation_tick <= buddy_replacement_tick_;
-  return std::max(GetTakeoverTick(session) + lease_tick_count_,
-                  is_held_by_replaced_buddy ? stale_lease_end_tick_ : 0);
+bool SessionLifetimes::MayBeHeld(const Session& session) const {
+  return session.creation_tick <= replacement_tick_;
+}
+
+Tick SessionLifetimes::GetLossTick(const Session& session) const {
+  // A replica that was replaced after the session became overdue does not translate it.
+  const bool is_held = MayBeHeld(session) && !session.IsPastTimeout();
+  return std::max(GetTakeoverTick(session),
+                  is_held ? stale_lease_end_tick_ - lease_tick_count_ : 0);
+}
+
+Tick SessionLifetimes::GetStaleLeaseEndTick(Tick loss_tick) const {
+  return std::min(stale_lease_end_tick_, loss_tick + 1 + lease_tick_count_);
+}
+
+Tick SessionLifetimes::GetLateUseTick(Tick loss_tick, bool may_be_held) const {
+  const Tick tick = std::min(std::max(may_be_held ? stale_lease_end_tick_ : 0, last_return_tick_),
+                             loss_tick + lease_tick_count_);
+  return tick > loss_tick + confirmation_tick_count_ ? tick : 0;
 }
 
 Tick SessionLifetimes::GetPortReleaseTick(const Session& session) const {
-  const Tick lease_end_tick = GetDeposedLeaseEndTick(session);
-  if (!session.has_ended) return lease_end_tick;
+  const Tick takeover_end_tick = GetLastUnloggedPacketTick(session);
+  if (!session.has_ended) {
+    return std::max(takeover_end_tick,
+                    MayBeHeld(session) ? GetStaleLeaseEndTick(GetLossTick(session)) : 0);
+  }
   // Leases are granted in the log's order, so a replica with a later one knows of the end.
-  return std::min(lease_end_tick, GetLastPacketTick(session) + 1 + lease_tick_count_);
+  const Tick end_tick = GetLastPacketTick(session);
+  return std::max(std::min(takeover_end_tick, end_tick + 1 + confirmation_tick_count_),
+                  MayBeHeld(session) ? GetStaleLeaseEndTick(end_tick) : 0);
+}
+
+Tick SessionLifetimes::GetDormancyEndTick(const Session& session) const {
+  const Tick idle_start = std::max(GetLastPacketTick(session),
+                                   GetLateUseTick(GetLossTick(session), MayBeHeld(session)));
+  return std::max(GetPortReleaseTick(session),
+                  GetDeadlineTick(idle_start, GetIdleTimeout(session)));
 }
 
 FlowProgress SessionLifetimes::DescribeProgress(Time now, const Session& session) const {
@@ -122,7 +152,7 @@ SessionRecord SessionLifetimes::DescribeSession(Time now, SessionId id,
 
 void SessionLifetimes::ApplyProgress(Time now, Session& session, const FlowProgress& progress) {
   session.idle_state = progress.idle_state;
-  if (progress.idle_state == IdleState::kOverdue) {
+  if (session.IsPastTimeout()) {
     session.takeover_tick = clock_.SubtractAge(now, progress.takeover_age);
   }
   session.is_expiring = progress.is_expiring != 0;
@@ -137,17 +167,22 @@ void SessionLifetimes::ApplyHistory(Time now, Session& session, const SessionRec
 }
 
 IdleState SessionLifetimes::GetEffectiveState(const Session& session) const {
-  return IsOutdated(session) ? IdleState::kCurrent : session.idle_state;
+  const bool is_restarted = IsOutdated(session) && session.idle_state != IdleState::kDormant;
+  return is_restarted ? IdleState::kCurrent : session.idle_state;
 }
 
 Tick SessionLifetimes::GetTakeoverTick(const Session& session) const {
+  // A kLagging takeover, which may have lost a renewal, counts as a packet.
+  if (session.idle_state == IdleState::kDormant) {
+    return std::max(session.takeover_tick, GetLastPacketTick(session));
+  }
   const bool is_affected =
       session.creation_tick < takeover_tick_ && GetEffectiveState(session) != IdleState::kOverdue;
   return std::max(session.takeover_tick, is_affected ? takeover_tick_ : 0);
 }
 
 Tick SessionLifetimes::GetLastUnloggedPacketTick(const Session& session) const {
-  return GetTakeoverTick(session) + lease_tick_count_;
+  return GetTakeoverTick(session) + confirmation_tick_count_;
 }
 
 }  // namespace shardnat::nat

@@ -31,10 +31,10 @@ class SessionLifetimes {
   // `outages` are those of this worker, and must outlive this object.
   void SetOutageHistory(const OutageHistory& outages) { outages_ = &outages; }
   // See SessionReplica::StartOwning().
-  void StartOwning(Time now, Inheritance inheritance, Duration lease);
-  // Until `end_time` a replaced buddy may translate the sessions that existed at
-  // `replacement_time`, so they are not deleted. Both are Time::min() if there is no such buddy.
-  void SetStaleLease(Time replacement_time, Time end_time);
+  void StartOwning(Time now, Inheritance inheritance, Duration confirmation_timeout);
+  // See replication::StaleLease.
+  void SetStaleLease(Time replacement_time, Time end_time, Time last_return_time = Time::min(),
+                     Duration max_duration = 0s);
   // Packets up to `time` may have been translated without this table learning of them. Its sessions
   // then live as after a takeover at that time. For every role.
   void RecordUnseenPackets(Time time) {
@@ -68,11 +68,19 @@ class SessionLifetimes {
   Tick GetOutageExpiryTick(const Session& session) const;
   // When the timeout ends of the last packet that a failed owner may not have logged.
   Tick GetOverdueExpiryTick(const Session& session) const;
-  // Until then a deposed owner or a replaced buddy may translate with `session`, so its flow must
-  // keep its endpoint.
-  Tick GetDeposedLeaseEndTick(const Session& session) const;
-  // The same, but later takeovers do not postpone it for a session that has ended.
+  // Until then a former replica may translate with `session`, so its flow must keep its endpoint.
+  // The return of a lease can make it earlier, as it can the next result.
   Tick GetPortReleaseTick(const Session& session) const;
+  // Until then a flow that only a former replica has served may be live. For an expired `session`.
+  Tick GetDormancyEndTick(const Session& session) const;
+  // For a timer that is set at `now` and waits for one of those two.
+  Tick GetNextCheckTick(Tick now, Tick release_tick) const {
+    return std::min(release_tick, now + 1 + confirmation_tick_count_);
+  }
+  // These two are for replicas that were lost by `loss_tick`: the end of their leases, and their
+  // last possible packet. The second is 0 if that is within the confirmation timeout.
+  Tick GetStaleLeaseEndTick(Tick loss_tick) const;
+  Tick GetLateUseTick(Tick loss_tick, bool may_be_held = true) const;
 
   // Conversions between this replica's ticks and the ages in records.
   FlowProgress DescribeProgress(Time now, const Session& session) const;
@@ -81,10 +89,15 @@ class SessionLifetimes {
   void ApplyHistory(Time now, Session& session, const SessionRecord& record);
 
  private:
+  // Whether a lease that has not ended may cover `session`.
+  bool MayBeHeld(const Session& session) const;
+  // The takeover tick of `session` once it is dormant.
+  Tick GetLossTick(const Session& session) const;
   IdleState GetEffectiveState(const Session& session) const;
   // The last takeover, by any replica, that may have lost a checkpoint of `session`.
   Tick GetTakeoverTick(const Session& session) const;
-  // Until when the owner that lost that takeover may have translated packets of `session`.
+  // Until when the owner that lost that takeover may have translated packets of `session`,
+  // unless faults overlap.
   Tick GetLastUnloggedPacketTick(const Session& session) const;
 
   TickClock clock_;
@@ -95,10 +108,12 @@ class SessionLifetimes {
   // The tick after this replica's last takeover, and after its last one with Inheritance::kLagging.
   Tick takeover_tick_ = 0;
   Tick lagging_takeover_tick_ = 0;
+  Tick confirmation_tick_count_ = 0;
   Tick lease_tick_count_ = 0;
-  // Both are 0 unless a replaced buddy may have a lease.
-  Tick buddy_replacement_tick_ = 0;
+  // Both are 0 unless a former replica may have a lease.
+  Tick replacement_tick_ = 0;
   Tick stale_lease_end_tick_ = 0;
+  Tick last_return_tick_ = 0;
 };
 
 }  // namespace shardnat::nat

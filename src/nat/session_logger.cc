@@ -120,7 +120,7 @@ void SessionLogger::MarkEnded(Time now, Session& session) {
     session.last_packet_tick = std::max(session.last_packet_tick, table_.clock().ToTick(now));
     table_.SetEnded(session, true);
     table_.PublishSession(session);
-    delegate_.HandleSessionEnded(session.tenant);
+    delegate_.HandleCountChange(session.tenant);
   }
   table_.UpdateTimer(session);
 }
@@ -129,10 +129,10 @@ void SessionLogger::ReviveSession(Time now, Session& session,
                                   tunnel::ConnectionNumber connection_number) {
   SHARDNAT_CHECK(session.has_ended);
   const Tick tick = table_.clock().ToTick(now);
+  table_.SetIdleState(session, IdleState::kCurrent);
   table_.SetEnded(session, false);
   session.last_packet_tick = std::max(tick, table_.lifetimes().GetLastPacketTick(session));
   session.is_expiring = false;
-  session.idle_state = IdleState::kCurrent;
   ReachabilityChecks::RecordContact(tick, session);
   table_.UpdateTimer(session);
   RaiseConnectionNumber(now, session, connection_number);

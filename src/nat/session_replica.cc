@@ -35,11 +35,11 @@ absl::Status SessionReplica::Restore(Time now, const SavedTable& saved) {
   return absl::OkStatus();
 }
 
-void SessionReplica::StartOwning(Time now, Inheritance inheritance, Duration lease) {
+void SessionReplica::StartOwning(Time now, Inheritance inheritance, Duration confirmation_timeout) {
   SHARDNAT_CHECK(!table_.IsOwned());
   applier_.CommitAppliedRecords(UINT64_MAX);  // The previous owner has those sessions too.
   table_.SetOwned(true);
-  table_.lifetimes().StartOwning(now, inheritance, lease);
+  table_.lifetimes().StartOwning(now, inheritance, confirmation_timeout);
   expiry_.StartOwning();
   logger_.StartOwning(now);
 }

@@ -22,8 +22,9 @@ class SessionReplica {
 
   // Logs each unconfirmed session, and is otherwise O(1). Unless `inheritance` is complete, a
   // session that is not overdue lives as if it had a packet at the end of the previous owner's
-  // `lease`. With kLagging that includes overdue sessions.
-  void StartOwning(Time now, Inheritance inheritance = Inheritance::kComplete, Duration lease = 0s);
+  // `confirmation_timeout`. With kLagging that includes overdue sessions.
+  void StartOwning(Time now, Inheritance inheritance = Inheritance::kComplete,
+                   Duration confirmation_timeout = 0s);
   void StopOwning();
 
   SessionTable& table() { return table_; }

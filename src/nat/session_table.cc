@@ -89,6 +89,7 @@ absl::StatusOr<Session*> SessionTable::RestoreSession(Time now, const Session& s
   session->takeover_tick = std::min(saved.takeover_tick, max_tick);
   session->last_packet_time = tunnel::LoadShared(saved.last_packet_time);
   session->idle_state = saved.idle_state;
+  UpdateCount(*session, /*was_counted=*/true);
   session->is_expiring = saved.is_expiring;
   session->is_number_uncommitted = saved.is_number_uncommitted;
   SetEnded(*session, saved.has_ended);
@@ -99,7 +100,11 @@ absl::StatusOr<Session*> SessionTable::RestoreSession(Time now, const Session& s
 }
 
 void SessionTable::UpdateTimer(Session& session) {
-  if (session.has_ended) return timers_.SetTimer(session, lifetimes_.GetPortReleaseTick(session));
+  if (session.has_ended) {
+    return timers_.SetTimer(session,
+                            lifetimes_.GetNextCheckTick(session.last_packet_tick,
+                                                        lifetimes_.GetPortReleaseTick(session)));
+  }
   const Tick notice_tick_count = session.is_expiring ? 0 : kExpiryNoticeTickCount;
   timers_.SetTimer(session, std::min(lifetimes_.GetExpiryTick(session) - notice_tick_count,
                                      reachability_.GetCheckTick(session)));
@@ -107,8 +112,21 @@ void SessionTable::UpdateTimer(Session& session) {
 
 void SessionTable::SetEnded(Session& session, bool has_ended) {
   if (session.has_ended == has_ended) return;
+  const bool was_counted = session.IsCounted();
   pool().SetEnded(session, has_ended);
-  ports_.AdjustEndedCount(session.tenant, has_ended ? 1 : -1);
+  UpdateCount(session, was_counted);
+}
+
+void SessionTable::SetIdleState(Session& session, IdleState state) {
+  const bool was_counted = session.IsCounted();
+  lifetimes_.SetIdleState(session, state);
+  UpdateCount(session, was_counted);
+  if (is_owned_ && session.IsCounted() != was_counted) delegate_.HandleCountChange(session.tenant);
+}
+
+void SessionTable::UpdateCount(const Session& session, bool was_counted) {
+  if (session.IsCounted() != was_counted)
+    ports_.AdjustRetainedCount(session.tenant, was_counted ? 1 : -1);
 }
 
 void SessionTable::SetEndReason(const Session& session, EndReason reason) {
@@ -125,7 +143,9 @@ EndReason SessionTable::GetEndReason(const Session& session) const {
 }
 
 void SessionTable::ApplyProgress(Time now, Session& session, const FlowProgress& progress) {
+  const bool was_counted = session.IsCounted();
   lifetimes_.ApplyProgress(now, session, progress);
+  UpdateCount(session, was_counted);
   SetEnded(session, progress.has_ended != 0);
   if (session.has_ended) SetEndReason(session, progress.end_reason);
   session.is_number_uncommitted = progress.is_number_uncommitted != 0;
@@ -138,7 +158,7 @@ void SessionTable::RemoveSession(Time now, Session& session) {
   SetEndReason(session, EndReason::kClosed);
   const SessionId id = GetId(session);
   const Session removed = session;
-  SetEnded(session, false);
+  if (!session.IsCounted()) ports_.AdjustRetainedCount(session.tenant, -1);
   ports_.ReleasePort(clock_.ToTick(now), GetPortSpace().ToIndex(session.GetPublicEndpoint()),
                      session.GetFlow(), session.vm);
   reachability_.RemoveSession(id);

@@ -39,8 +39,8 @@ class SessionDelegate {
   virtual void HandleSessionConfirmed(Time now, Session& session, bool is_new) = 0;
   // Starts loading what HandleSessionRemoved() reads for a session of `tenant`.
   virtual void PrefetchTenant(TenantId /*tenant*/) const {}
-  // A session of `tenant` has got Session::has_ended. Called only as owner.
-  virtual void HandleSessionEnded(TenantId /*tenant*/) {}
+  // A session of `tenant` has ended, or has become or ceased to be dormant. Called only as owner.
+  virtual void HandleCountChange(TenantId /*tenant*/) {}
   // Called in every role, with a copy of a session that is gone and the id that it had. May modify
   // the table as owner.
   virtual void HandleSessionRemoved(Time now, SessionId id, const Session& session) = 0;
@@ -71,7 +71,8 @@ class SessionTable : public SessionStore {
   // Adds a copy of an entry of the previous process, in the status kLive or kUnconfirmed.
   absl::StatusOr<Session*> RestoreSession(Time now, const Session& saved);
   void PublishSession(Session& session) { publisher_.PublishSession(session); }
-  // Call PublishSession() after each of these two.
+  // Call PublishSession() after each of these three.
+  void SetIdleState(Session& session, IdleState state);
   void SetEnded(Session& session, bool has_ended);
   // Of a session that has ended or is being deleted, for the flow log.
   void SetEndReason(const Session& session, EndReason reason);
@@ -138,6 +139,9 @@ class SessionTable : public SessionStore {
   const SessionPublisher& publisher() const { return publisher_; }
 
  private:
+  // Follows each change of `session` that may change Session::IsCounted().
+  void UpdateCount(const Session& session, bool was_counted);
+
   SessionDelegate& delegate_;
   Arena arena_;
   const Duration same_remote_quarantine_;

@@ -37,7 +37,7 @@ struct TimeoutPolicy {
 
 struct Settings {
   IdleTimeouts timeouts;
-  // How long a freed port is withheld from any other flow. It must exceed the owner's lease.
+  // How long a freed port is withheld from any other flow.
   Duration port_quarantine = 15s;
   // How long a freed port is withheld from other flows to a remote endpoint that it served.
   Duration port_quarantine_same_remote = 65s;

@@ -54,15 +54,14 @@ absl::Status CheckWorstTiming(const ClusterStatus& status, NodeNames& nodes) {
     if (interval.ok() && absl::SimpleAtoi(settings["failover.shard_heartbeat_misses"], &miss_count))
       values["heartbeat_timeout"].emplace(*interval * miss_count, node->name);
   }
-  for (const char* key : {"timeouts.port_quarantine", "failover.lease", "failover.max_packet_age",
-                          "heartbeat_timeout"}) {
+  for (const char* key :
+       {"timeouts.port_quarantine", "failover.max_packet_age", "heartbeat_timeout"}) {
     if (!values.contains(key)) return absl::OkStatus();
   }
   const Extreme& quarantine = *values["timeouts.port_quarantine"].begin();
-  const Extreme& lease = *values["failover.lease"].rbegin();
   const Extreme& max_age = *values["failover.max_packet_age"].rbegin();
-  nodes = {quarantine.second, lease.second, max_age.second};
-  RETURN_IF_ERROR(config::CheckQuarantine({lease.first, max_age.first, quarantine.first}));
+  nodes = {quarantine.second, max_age.second};
+  RETURN_IF_ERROR(config::CheckQuarantine({max_age.first, quarantine.first}));
 
   const Extreme& interval = *values["failover.shard_heartbeat_interval"].rbegin();
   const Extreme& min_timeout = *values["heartbeat_timeout"].begin();

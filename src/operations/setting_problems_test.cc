@@ -62,10 +62,10 @@ TEST_F(SettingProblemsTest, CompatibleTimersPermitARollingRestart) {
   EXPECT_THAT(ListProblems(), ElementsAre(StartsWith("info shard-2: failover.lease is 12s")));
 }
 
-TEST_F(SettingProblemsTest, WarnsOfLeaseThatOutlastsAnotherShardsQuarantine) {
-  shard_.replication.lease = 60s;
-  shard_.slice.nat.port_quarantine = 65s;
-  EXPECT_THAT(ListProblems(), Contains(AllOf(StartsWith("warning"), HasSubstr("bound twice"))));
+TEST_F(SettingProblemsTest, WarnsOfPacketAgeThatOutlastsAnotherShardsQuarantine) {
+  router_.link.max_packet_age = 3s;
+  shard_.slice.nat.port_quarantine = 3s;
+  EXPECT_THAT(ListProblems(), Contains(AllOf(StartsWith("warning"), HasSubstr("another flow"))));
 }
 
 TEST_F(SettingProblemsTest, WarnsOfHeartbeatsThatAnotherNodeWouldMiss) {

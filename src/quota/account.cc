@@ -13,6 +13,12 @@ void Account::TrimLimit(uint32_t session_count) {
   if (limit_ > session_count + 2 * block_size_) limit_ = session_count + block_size_;
 }
 
+void Account::CoverSessions(uint32_t session_count) {
+  if (session_count <= limit_) return;
+  limit_ = session_count;
+  is_last_report_obsolete_ = true;
+}
+
 void Account::SetCap(uint32_t cap, uint32_t session_count) {
   if (cap < last_report_.cap) {
     block_size_ = 0;

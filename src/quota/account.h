@@ -27,6 +27,9 @@ class Account {
 
   // Gives up the unused quota above two blocks. Call it after each session that ends.
   void TrimLimit(uint32_t session_count);
+  // Takes the quota that a session has used without admission. The ledger then grants less to
+  // others.
+  void CoverSessions(uint32_t session_count);
   // Gives up all unused quota if `cap` is lower than before.
   void SetCap(uint32_t cap, uint32_t session_count);
   // The ledger has moved to another slice, whose terms are not comparable.

@@ -166,6 +166,13 @@ void QuotaManager::RecordEndedSession(TenantId id) {
   ScheduleReportIfNeeded(id, *tenant->account);
 }
 
+void QuotaManager::RecordCountChange(TenantId id) {
+  Tenant* tenant = FindTenant(id);
+  if (tenant != nullptr && tenant->account)
+    tenant->account->CoverSessions(delegate_.GetSessionCount(id));
+  RecordEndedSession(id);
+}
+
 void QuotaManager::RecordWaitingCountChange(TenantId id) {
   const Tenant* tenant = FindTenant(id);
   if (tenant == nullptr) return;

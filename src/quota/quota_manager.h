@@ -80,6 +80,8 @@ class QuotaManager {
   // The following three are called after the change that they name.
   void RecordNewSession(Time now, TenantId id);
   void RecordEndedSession(TenantId id);
+  // The same, but a session may also have returned without a check.
+  void RecordCountChange(TenantId id);
   void RecordWaitingCountChange(TenantId id);
 
   // Returns false if `bytes` are malformed.

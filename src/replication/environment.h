@@ -48,6 +48,9 @@ class Environment {
   // Whether a host is silent, and no other shard is reachable that could tell whether it is dead.
   virtual bool MayBeCutFromHost() const = 0;
 
+  // Whether the lease of any worker of this shard covers `slice`.
+  virtual bool MayTranslate(SliceId /*slice*/) const { return false; }
+
   // The worker's latest view of the store. Replicas keep no reference to it.
   virtual const store::ClusterState& GetClusterState() const = 0;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "replication/events.h"
+#include "replication/lease.h"
 
 namespace shardnat::replication {
 namespace {
@@ -18,6 +19,7 @@ Follower::Follower(Time now, Context& context, ReplicatedState& state, RecordCli
       state_(state),
       records_(records),
       detector_(context, records),
+      start_time_(now),
       origin_(ownership.origin),
       first_epoch_(records.record().epoch),
       has_table_(origin_ != TableOrigin::kNone),
@@ -34,7 +36,9 @@ void Follower::Resume(const Resumption& resumption) {
   if (!resumption.has_table) return;
   resumed_ = saved;
   has_table_ = true;
-  lease_end_time_ = resumption.lease_end_time;
+  // This process may record its own setting as the slice's longest lease.
+  lease_end_time_ = std::min(resumption.lease_end_time,
+                             start_time_ + SubtractClockDrift(context_.settings.lease));
 }
 
 void Follower::HandleOffer(Time now, store::ReplicaId sender, const Offer& offer) {
@@ -47,6 +51,7 @@ void Follower::HandleOffer(Time now, store::ReplicaId sender, const Offer& offer
   }
   detector_.HandleOwnerMessage(now);
   last_offered_record_ = offer.record;
+  records_.former_replicas().HandleRecord(now, offer.record);
   if (offer.stream > last_offered_stream_) {
     last_offered_stream_ = offer.stream;
     stream_.reset();
@@ -81,6 +86,7 @@ void Follower::HandleSegment(Time now, store::ReplicaId sender, const Segment& s
     next_notice_time_ = now + context_.settings.keepalive_interval;
     Send(sender.shard, RecordNotice{record});
   }
+  if (!stream_->IsInstalled()) records_.former_replicas().HandleSnapshot(now);
   const absl::Status status = stream_->HandleSegment(now, segment);
   lease_end_time_ = stream_->GetLeaseEndTime(lease_end_time_);
   if (stream_->IsInstalled()) {
@@ -123,7 +129,10 @@ void Follower::DiscardTable() {
   if (has_table_) {
     state_.Clear();
     const store::SliceRecord& record = records_.record();
-    if (!records_.IsRecorded()) Send(record.owner.shard, LeaseReturn{record});
+    if (!records_.IsRecorded()) {
+      Send(record.owner.shard, RecordNotice{record});
+      Send(record.owner.shard, LeaseReturn{record.id, record.generation});
+    }
   }
   resumed_.reset();
   has_table_ = false;
@@ -152,10 +161,10 @@ std::optional<Promotion> Follower::FindPromotion(Time now) {
   if (has_stepped_down && step_down_->is_log_complete && !resumed_) {
     ReportEvent(context_, Counter::kHandoff, Event::Severity::kInfo, record,
                 fmt::format("{} has handed the slice over", ToString(record.buddy->shard)));
-    Promotion promotion{.cause = OwnershipCause::kHandoff, .lease_end_time = lease_end_time_};
-    const Duration stale_lease = std::min(step_down_->stale_lease, context_.settings.lease);
-    if (stale_lease > 0s) promotion.stale_lease = {now, now + stale_lease};
-    return promotion;
+    return Promotion{
+        .cause = OwnershipCause::kHandoff,
+        .stale_lease_end_time = now + std::clamp(step_down_->stale_lease, Duration(), kMaxLease),
+        .lease_end_time = lease_end_time_};
   }
   const FailureDetector::Attempt& attempt = detector_.last_takeover_attempt();
   const bool is_own_swap = attempt.generation == record.generation;

@@ -83,6 +83,7 @@ class Follower {
   ReplicatedState& state_;
   RecordClient& records_;
   FailureDetector detector_;
+  const Time start_time_;
 
   // Until the first stream of a later owner is accepted.
   TableOrigin origin_;

@@ -7,6 +7,8 @@
 
 namespace shardnat::replication {
 
+inline constexpr Duration kMaxLease = 24h;
+
 // The part of `duration` that has ended when it has passed on any other shard's clock.
 constexpr Duration SubtractClockDrift(Duration duration) { return duration - duration / 20; }
 

@@ -33,7 +33,10 @@ auto TieFields(CommitNotice& notice) {
   return std::tie(notice.stream, notice.committed_sequence, notice.grant_sequence,
                   notice.request_time, notice.lease);
 }
-auto TieFields(LeaseReturn& lease_return) { return std::tie(lease_return.record); }
+auto TieFields(LeaseQuery& query) { return std::tie(query.asking_slice, query.record); }
+auto TieFields(LeaseReturn& lease_return) {
+  return std::tie(lease_return.slice, lease_return.generation);
+}
 auto TieFields(Reject& reject) { return std::tie(reject.stream); }
 auto TieFields(Release& release) { return std::tie(release.stream); }
 auto TieFields(RecordNotice& notice) { return std::tie(notice.record); }
@@ -53,6 +56,7 @@ class FieldWriter {
     uint8_t* cursor = ReserveBytes(sizeof(Number));
     WriteField(cursor, number);
   }
+  void Write(SliceId slice) { Write(ToNumber(slice)); }
   void Write(Health health) { Write(ToNumber(health)); }
   void Write(Duration duration) { Write(static_cast<uint64_t>(duration.count())); }
   void Write(Time time) { Write(time.time_since_epoch()); }
@@ -96,6 +100,12 @@ class FieldReader {
     const uint8_t* cursor = bytes_.data();
     ReadField(cursor, number);
     bytes_ = bytes_.subspan(sizeof(Number));
+    return true;
+  }
+  bool Read(SliceId& slice) {
+    std::underlying_type_t<SliceId> number = 0;
+    if (!Read(number)) return false;
+    slice = SliceId{number};
     return true;
   }
   bool Read(Health& health) {

@@ -68,9 +68,17 @@ struct CommitNotice {
   Duration lease{};   // 0 for a learner.
 };
 
-// Replaced buddy to owner: it has discarded its table under `record`, and so ended its lease.
-struct LeaseReturn {
+// Owner of `asking_slice` to a former replica of the slice of `record`.
+struct LeaseQuery {
+  SliceId asking_slice{};
   store::SliceRecord record;
+};
+
+// The answer, to `asking_slice`: under the record of `generation`, the sender has no lease on
+// `slice`.
+struct LeaseReturn {
+  SliceId slice{};
+  uint64_t generation = 0;
 };
 
 // Follower to owner: the follower cannot use the stream and needs a new one with a snapshot.
@@ -109,7 +117,7 @@ struct WitnessReport {
 
 // The order of the alternatives is part of the wire format.
 using Message = std::variant<Offer, Segment, Ack, Reject, Release, RecordNotice, StepDown,
-                             CommitNotice, LeaseReturn, WitnessQuery, WitnessReport>;
+                             CommitNotice, LeaseReturn, WitnessQuery, WitnessReport, LeaseQuery>;
 
 // The bytes are valid only during the call of `send`.
 void EncodeMessage(SliceId slice, const Message& message, absl::FunctionRef<void(Bytes)> send);

@@ -24,8 +24,12 @@ Owner::Owner(Time now, Context& context, ReplicatedState& state, RecordClient& r
       epoch_(records.record().epoch),
       resumption_count_(promotion.resumption_count),
       inherited_lease_end_time_(promotion.lease_end_time),
-      log_(now, context, state, records.record(), promotion),
+      log_(now, context, state, records.record(), records.former_replicas(), promotion),
       reconfigurer_(context, records, log_, history) {
+  FormerReplicas& former_replicas = records.former_replicas();
+  former_replicas.HandleRecord(now, records.record());
+  former_replicas.HandlePromotion(promotion.stale_lease_end_time);
+  former_replicas.RecordReturn(now);  // The previous owner may have got one just now.
   log_.AdvanceConfirmationTime(records.confirmation_time());
   state_.StartOwning(now, epoch_ << kResumptionBitCount | promotion.resumption_count,
                      promotion.cause, log_);
@@ -41,7 +45,17 @@ void Owner::HandleReject(store::ReplicaId sender, const Reject& reject) {
   log_.HandleReject(sender, reject);
 }
 
+void Owner::HandleLeaseReturn(Time now, store::ReplicaId sender, const LeaseReturn& lease_return) {
+  records_.former_replicas().HandleLeaseReturn(now, sender, lease_return);
+  state_.SetStaleLease(log_.GetStaleLease());
+}
+
 void Owner::ApplyProgress(Time now) {
+  // A deposed owner that is the buddy has used its old table until now.
+  if (log_.HasBuddy() && !std::exchange(had_buddy_, true)) {
+    records_.former_replicas().RecordReturn(now);
+    state_.SetStaleLease(log_.GetStaleLease());
+  }
   log_.AdvanceConfirmationTime(IsCurrent(records_.record()) ? records_.confirmation_time()
                                                             : Time::min());
   // A commit releases packets, and an ack may have spent longer than the lease in a socket queue.
@@ -54,6 +68,7 @@ std::optional<FormerOwnership> Owner::Reconcile(Time now) {
     if (record.buddy && (log_.buddy() == nullptr || log_.buddy()->follower() != record.buddy)) {
       reconfigurer_.HandleNewBuddy(now);
     }
+    records_.former_replicas().HandleRecord(now, record);
     log_.HandleRecord(now, record);
     ApplyProgress(now);
     return std::nullopt;
@@ -96,12 +111,16 @@ FormerOwnership Owner::Stop(Time now, TableOrigin origin) {
 
 Time Owner::Poll(Time now) {
   Time deadline = handoff_deadline_;
-  if (!IsHandingOff()) deadline = std::min(reconfigurer_.Poll(now), MaintainLease(now));
+  if (!IsHandingOff()) {
+    deadline = records_.former_replicas().Poll(now, records_.record());
+    state_.SetStaleLease(log_.GetStaleLease());
+    deadline = std::min({deadline, reconfigurer_.Poll(now), MaintainLease(now)});
+  }
   return std::min(deadline, FlushLog(now));
 }
 
 Time Owner::GetLeaseEndTime() const {
-  return log_.GetConfirmationTime() + SubtractClockDrift(context_.settings.lease);
+  return log_.GetConfirmationTime() + SubtractClockDrift(GetLease());
 }
 
 // The buddy measures it from an earlier time, but possibly on a slower clock.
@@ -120,12 +139,11 @@ Duration Owner::GetRenewalInterval(Time now) const {
 }
 
 Time Owner::MaintainLease(Time now) {
-  const Duration lease = context_.settings.lease;
   if (std::exchange(had_lease_, HasLease(now)) && !had_lease_) {
     ReportEvent(context_, Counter::kLeaseExpiry, Event::Severity::kError, records_.record(),
                 fmt::format("translation has stopped: neither the buddy nor the store has "
                             "confirmed the epoch for {}",
-                            FormatDuration(lease)));
+                            FormatDuration(GetLease())));
   }
   const Time lease_start = log_.GetConfirmationTime();
   const Time renewal_time = lease_start + GetRenewalInterval(now);

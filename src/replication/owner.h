@@ -19,9 +19,7 @@ class Owner {
 
   void HandleAck(Time now, store::ReplicaId sender, const Ack& ack);
   void HandleReject(store::ReplicaId sender, const Reject& reject);
-  void HandleLeaseReturn(store::ReplicaId sender, const LeaseReturn& lease_return) {
-    log_.HandleLeaseReturn(sender, lease_return);
-  }
+  void HandleLeaseReturn(Time now, store::ReplicaId sender, const LeaseReturn& lease_return);
   // A later owner is already acting, so a handoff cannot be completed.
   void AbortHandoff() { handoff_deadline_ = Time::min(); }
   void HandleClusterChange() { reconfigurer_.HandleClusterChange(); }
@@ -51,6 +49,7 @@ class Owner {
  private:
   bool IsCurrent(const store::SliceRecord& record) const;
   bool IsOwnHandoff(const store::SliceRecord& record) const;
+  Duration GetLease() const { return std::min(context_.settings.lease, log_.GetRecordedLease()); }
   Time GetLeaseEndTime() const;
   Duration GetBuddyLease(Time now) const;
   Duration GetRenewalInterval(Time now) const;
@@ -68,6 +67,7 @@ class Owner {
   Reconfigurer reconfigurer_;
 
   bool had_lease_ = false;
+  bool had_buddy_ = false;
   Time handoff_deadline_ = kNever;
 };
 

@@ -20,13 +20,14 @@ constexpr Duration kMinOwnershipDuration = 100ms;
 }  // namespace
 
 OwnerLog::OwnerLog(Time now, Context& context, ReplicatedState& state,
-                   const store::SliceRecord& record, const Promotion& promotion)
+                   const store::SliceRecord& record, const FormerReplicas& former_replicas,
+                   const Promotion& promotion)
     : context_(context),
       state_(state),
       start_time_(now),
       inherited_lag_(promotion.inherited_lag),
       record_(record),
-      replaced_buddies_(promotion.stale_lease) {
+      former_replicas_(former_replicas) {
   // A follower accepts only a stream with a greater id than the last.
   stream_count_ = promotion.resumption_count << (32 - kResumptionBitCount);
   if (record.buddy) {
@@ -84,8 +85,6 @@ void OwnerLog::HandleRecord(Time now, const store::SliceRecord& record) {
   if (record.buddy != record_.buddy) {
     pending_replacement_.reset();
     if (record_.buddy) {
-      replaced_buddies_.AddBuddy(*record_.buddy, record.generation,
-                                 {now, now + context_.settings.lease});
       state_.SetStaleLease(GetStaleLease());
       state_.HandleBuddyReplacement(now);
     }
@@ -120,11 +119,6 @@ void OwnerLog::HandleReject(store::ReplicaId sender, const Reject& reject) {
   } else if (stream->id() == reject.stream) {
     stream->HandleReject();
   }
-}
-
-void OwnerLog::HandleLeaseReturn(store::ReplicaId sender, const LeaseReturn& lease_return) {
-  replaced_buddies_.HandleLeaseReturn(sender, lease_return.record.generation);
-  state_.SetStaleLease(GetStaleLease());
 }
 
 std::optional<Progress> OwnerLog::GetQuorumProgress() const {
@@ -200,7 +194,7 @@ bool OwnerLog::CanProposeLearner() const {
 bool OwnerLog::PrepareReplacement(Time now) {
   if (!buddy_) return true;
   if (!pending_replacement_) {
-    pending_replacement_ = PendingReplacement{now + context_.settings.lease};
+    pending_replacement_ = PendingReplacement{now + GetRecordedLease()};
     state_.SetStaleLease(GetStaleLease());
     const LogIndex previous_index = last_index_;
     state_.HandleBuddyReplacement(now);
@@ -218,9 +212,13 @@ std::optional<store::ReplicaId> OwnerLog::MarkLearnerProposed(Time now) {
 }
 
 StaleLease OwnerLog::GetStaleLease() const {
-  if (!pending_replacement_) return replaced_buddies_.GetStaleLease();
-  // The buddy still receives new sessions, and every earlier buddy's lease ends before its own.
-  return {pending_replacement_->lease_end_time, pending_replacement_->lease_end_time};
+  StaleLease lease = former_replicas_.GetStaleLease();
+  if (!pending_replacement_) return lease;
+  // The buddy still receives new sessions.
+  const Time end_time = pending_replacement_->lease_end_time;
+  lease.replacement_time = std::max(lease.replacement_time, end_time);
+  lease.end_time = std::max(lease.end_time, end_time);
+  return lease;
 }
 
 bool OwnerLog::CanHandOff(Time now) const {

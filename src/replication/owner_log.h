@@ -4,8 +4,8 @@
 #include <optional>
 #include <vector>
 
+#include "replication/former_replicas.h"
 #include "replication/outgoing_stream.h"
-#include "replication/replaced_buddies.h"
 #include "replication/role_change.h"
 
 namespace shardnat::replication {
@@ -15,7 +15,7 @@ namespace shardnat::replication {
 class OwnerLog final : public Log {
  public:
   OwnerLog(Time now, Context& context, ReplicatedState& state, const store::SliceRecord& record,
-           const Promotion& promotion);
+           const FormerReplicas& former_replicas, const Promotion& promotion);
 
   LogIndex Append(Bytes record) override;
   LogIndex AppendBarrier() override;
@@ -27,11 +27,11 @@ class OwnerLog final : public Log {
   Time GetConfirmationTime() const override { return confirmation_time_; }
   Duration GetInheritedLag() const override { return inherited_lag_; }
 
-  // Takes the newest record of this epoch. Any change decides the outcome of a proposal.
+  // Takes the newest record of this epoch, after the FormerReplicas. Any change decides the outcome
+  // of a proposal.
   void HandleRecord(Time now, const store::SliceRecord& record);
   void HandleAck(Time now, store::ReplicaId sender, const Ack& ack);
   void HandleReject(store::ReplicaId sender, const Reject& reject);
-  void HandleLeaseReturn(store::ReplicaId sender, const LeaseReturn& lease_return);
 
   // Raises the confirmation time to what the acks prove, or to `store_confirmation_time`.
   void AdvanceConfirmationTime(Time store_confirmation_time);
@@ -70,6 +70,10 @@ class OwnerLog final : public Log {
   Protection GetProtection(Time now) const;
   uint64_t GetUncommittedCount() const { return last_index_ - commit_index_; }
   StaleLease GetStaleLease() const;
+  // Of this owner and its buddy, at most.
+  Duration GetRecordedLease() const {
+    return record_.lease > 0s ? record_.lease : context_.settings.lease;
+  }
   uint64_t generation() const { return record_.generation; }
   Time last_append_time() const { return last_append_time_; }
   // Each may be null.
@@ -100,7 +104,7 @@ class OwnerLog final : public Log {
   const Time start_time_;
   const Duration inherited_lag_;
   store::SliceRecord record_;
-  ReplacedBuddies replaced_buddies_;
+  const FormerReplicas& former_replicas_;
   std::optional<PendingReplacement> pending_replacement_;
 
   std::unique_ptr<OutgoingStream> buddy_;

@@ -70,6 +70,7 @@ void Reconfigurer::HandleNewBuddy(Time now) {
   ReportEvent(context_, Counter::kBuddyReplacement, Event::Severity::kInfo, record, detail);
   impaired_since_ = kNever;
   search_start_ = kNever;
+  lease_update_time_ = kNever;
   HandleClusterChange();
 }
 
@@ -126,8 +127,28 @@ Time Reconfigurer::ReconfigureReplicas(Time now) {
     if (replacement) log_.StartLearner(now, *replacement);
     const Duration step = context_.settings.candidate_timeout;
     return now + step - (now - search_start_) % step;
+  } else {
+    UpdateRecordedLeases(now);
   }
   return now + context_.settings.keepalive_interval;
+}
+
+// A later owner could not get a lease back from a shard that has stopped by then. An active shard
+// usually gets its role back first, and that write makes the change.
+void Reconfigurer::UpdateRecordedLeases(Time now) {
+  const Settings& settings = context_.settings;
+  Time due_time = records_.CanRaiseLease() ? now + settings.ack_timeout : kNever;
+  for (const store::FormerReplica& entry : records_.record().former_replicas) {
+    if (!records_.former_replicas().HasEnded(now, entry)) continue;
+    const bool is_active = GetEligibility(context_.environment.GetClusterState(),
+                                          entry.replica.shard) == Eligibility::kFull;
+    due_time =
+        std::min(due_time, now + (is_active ? settings.max_hold_down : settings.ack_timeout));
+  }
+  lease_update_time_ = due_time == kNever ? kNever : std::min(lease_update_time_, due_time);
+  if (now < lease_update_time_ || !records_.CanWrite(now)) return;
+  lease_update_time_ = kNever;
+  records_.SubmitForcedWrite(now);
 }
 
 std::optional<store::ReplicaId> Reconfigurer::FindPreferredBuddy(Time now) {

@@ -41,6 +41,7 @@ class Reconfigurer {
   bool ShouldYieldToBuddy(Time now);
   void DriveHandoff(Time now);
   void SubmitHandoff(Time now);
+  void UpdateRecordedLeases(Time now);
   bool IsBuddyLinkUp() const;
   // These two return the time of the next call.
   Time ProveLivenessInStore(Time now);
@@ -61,6 +62,7 @@ class Reconfigurer {
   // When the need for proofs of liveness began, or the last one was submitted; kNever without need.
   Time liveness_proof_time_ = kNever;
   uint64_t generation_before_proofs_ = 0;
+  Time lease_update_time_ = kNever;  // While the record needs one.
   Time yield_start_ = kNever;
   Time search_start_ = kNever;
   Time preparation_deadline_ = kNever;  // Of the handoff in progress.

@@ -162,6 +162,16 @@ void RecordClient::SubmitSwap(Time now) { SubmitSuccessor(now, MakeSwappedRecord
 void RecordClient::SubmitReplaceBuddy(Time now, store::ReplicaId buddy,
                                       std::optional<store::ReplicaId> outgoing_buddy) {
   store::SliceRecord next = record_;
+  // The learner's snapshot has ended any earlier lease of its own.
+  std::erase_if(next.former_replicas, [&](const store::FormerReplica& entry) {
+    return (entry.slice == next.id && entry.replica == buddy) ||
+           former_replicas_.HasEnded(now, entry);
+  });
+  if (next.buddy) {
+    store::AddFormerReplica(next, {next.id, *next.buddy, next.generation + 1,
+                                   next.lease > 0s ? next.lease : GetOwnLease()});
+  }
+  next.lease = GetOwnLease();
   next.buddy = buddy;
   next.outgoing_buddy = outgoing_buddy;
   SubmitSuccessor(now, next);
@@ -174,13 +184,26 @@ void RecordClient::SubmitReset(Time now) {
 void RecordClient::SubmitForcedWrite(Time now) {
   store::SliceRecord next = record_;
   next.outgoing_buddy.reset();
+  // A shorter lease waits for the next replacement, because the buddy may have a longer one.
+  if (CanRaiseLease()) next.lease = GetOwnLease();
   SubmitSuccessor(now, next);
+}
+
+Duration RecordClient::GetOwnLease() const {
+  return std::chrono::ceil<std::chrono::milliseconds>(context_.settings.lease);
+}
+
+bool RecordClient::CanRaiseLease() const {
+  return record_.lease > 0s && record_.lease < GetOwnLease();
 }
 
 void RecordClient::SubmitSuccessor(Time now, store::SliceRecord next) {
   SHARDNAT_CHECK(CanWrite(now));
   prepare_write_();
   next.generation = record_.generation + 1;
+  std::erase_if(next.former_replicas, [&](const store::FormerReplica& entry) {
+    return former_replicas_.HasEnded(now, entry);
+  });
   Submit(now, write_, {.conditions = {stored_}, .writes = {store::EncodeRecord(next)}});
 }
 

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "replication/environment.h"
+#include "replication/former_replicas.h"
 
 namespace shardnat::replication {
 
@@ -51,12 +52,12 @@ class RecordClient {
 
   // The transitions. Each requires CanWrite() and applies only if the store holds record(). The
   // caller sees the outcome as a change of record(), possibly much later, and otherwise tries
-  // again.
+  // again. Each also removes the former replicas whose leases have ended.
   void SubmitSwap(Time now);
   void SubmitReplaceBuddy(Time now, store::ReplicaId buddy,
                           std::optional<store::ReplicaId> outgoing_buddy);
   void SubmitReset(Time now);
-  // Changes only the generation, after which no earlier write can apply.
+  // Changes no replica. No earlier write can apply afterwards.
   void SubmitForcedWrite(Time now);
 
   // Whether record() names this replica as the owner or the buddy.
@@ -65,6 +66,11 @@ class RecordClient {
   // acted on record() upholds it.
   bool Supersedes(const store::SliceRecord& other) const;
 
+  // Whether SubmitForcedWrite() would record a longer lease.
+  bool CanRaiseLease() const;
+
+  FormerReplicas& former_replicas() { return former_replicas_; }
+  const FormerReplicas& former_replicas() const { return former_replicas_; }
   const store::SliceRecord& record() const { return record_; }
   // The store named the owner and epoch of record() at or after this time.
   Time confirmation_time() const { return confirmation_time_; }
@@ -81,6 +87,7 @@ class RecordClient {
   bool IsLostSwap(const store::SliceRecord& other) const;
   void Adopt(const store::SliceRecord& record);
   void HandleRead(const Request& request, const store::KeyValue& entry);
+  Duration GetOwnLease() const;
   void SubmitSuccessor(Time now, store::SliceRecord next);
   void Submit(Time now, Request& request, store::Transaction transaction);
   Time GetNextSubmitTime(const Request& request) const;
@@ -88,6 +95,7 @@ class RecordClient {
   Context& context_;
   std::function<void()> prepare_write_ = [] {};
   store::SliceRecord record_;
+  FormerReplicas former_replicas_{context_};
   store::Transaction::Condition stored_;  // What the store is believed to hold.
   Time confirmation_time_ = Time::min();
   Time last_answer_time_ = Time::min();

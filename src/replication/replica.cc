@@ -95,10 +95,16 @@ void Replica::Handle(Time now, store::ReplicaId sender, const CommitNotice& noti
   if (follower_) follower_->HandleCommitNotice(now, sender, notice);
 }
 
-void Replica::Handle(Time now, store::ReplicaId sender, const LeaseReturn& lease_return) {
-  records_.Learn(lease_return.record);
+void Replica::Handle(Time now, store::ReplicaId sender, const LeaseQuery& query) {
+  records_.Learn(query.record);
   Reconcile(now);
-  if (owner_) owner_->HandleLeaseReturn(sender, lease_return);
+  if (owner_ || records_.IsRecorded() || now < GetTranslationEndTime()) return;
+  SendMessage(context_, query.asking_slice, sender.shard,
+              LeaseReturn{GetRecord().id, GetRecord().generation});
+}
+
+void Replica::Handle(Time now, store::ReplicaId sender, const LeaseReturn& lease_return) {
+  if (owner_) owner_->HandleLeaseReturn(now, sender, lease_return);
 }
 
 void Replica::Handle(Time /*now*/, store::ReplicaId /*sender*/, const WitnessQuery& /*query*/) {
@@ -169,7 +175,8 @@ Time Replica::GetConfirmationTime() const {
   if (owner_) return owner_->log().GetConfirmationTime();
   // The margin covers the clocks' drift between the owner's confirmation and its grant.
   const Settings& settings = context_.settings;
-  return follower_->lease_end_time() - SubtractClockDrift(SubtractClockDrift(settings.lease)) -
+  const Duration lease = GetRecord().lease > 0s ? GetRecord().lease : settings.lease;
+  return follower_->lease_end_time() - SubtractClockDrift(SubtractClockDrift(lease)) -
          settings.GetConfirmationTimeout() / 10;
 }
 
@@ -236,6 +243,7 @@ ReplicaStatus Replica::GetStatus(Time now) const {
     status.has_lease = owner_->HasLease(now);
     if (log.learner() != nullptr) status.learner = log.learner()->follower().shard;
     status.uncommitted_record_count = log.GetUncommittedCount();
+    status.lease_holders = records_.former_replicas().ListHolders(now);
   }
   return status;
 }

@@ -106,6 +106,7 @@ class Replica {
   void Handle(Time now, store::ReplicaId sender, const RecordNotice& notice);
   void Handle(Time now, store::ReplicaId sender, const StepDown& step_down);
   void Handle(Time now, store::ReplicaId sender, const CommitNotice& notice);
+  void Handle(Time now, store::ReplicaId sender, const LeaseQuery& query);
   void Handle(Time now, store::ReplicaId sender, const LeaseReturn& lease_return);
   void Handle(Time now, store::ReplicaId sender, const WitnessQuery& query);
   void Handle(Time now, store::ReplicaId sender, const WitnessReport& report);

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include "base/ids.h"
 #include "store/slice_record.h"
@@ -27,6 +28,12 @@ enum class Protection : uint8_t {
 std::string_view GetName(Role role);
 std::string_view GetName(Protection protection);
 
+// A former replica that has not returned its lease.
+struct LeaseHolder {
+  ShardId shard{};
+  Duration remaining{};
+};
+
 struct ReplicaStatus {
   store::SliceRecord record;
   Role role = Role::kNone;
@@ -39,6 +46,7 @@ struct ReplicaStatus {
   bool has_lease = false;
   std::optional<ShardId> learner;
   uint64_t uncommitted_record_count = 0;
+  std::vector<LeaseHolder> lease_holders;
 };
 
 }  // namespace shardnat::replication

@@ -21,10 +21,15 @@ using LogIndex = uint64_t;
 // 0 stands for a record that is known to be committed.
 using RecordPosition = uint64_t;
 
-// The lease of a replaced buddy, which follows the log no more and so misses every later Delete.
+// The leases of the former replicas, which follow the log no more and so miss every later Delete.
 struct StaleLease {
-  Time replacement_time = Time::min();  // It holds no session that was created later.
+  bool operator==(const StaleLease&) const = default;
+
+  // Both are Time::min() if all have ended.
+  Time replacement_time = Time::min();  // They cover no session that was created later.
   Time end_time = Time::min();
+  Time last_return_time = Time::min();  // No lease that has ended was used after it.
+  Duration max_duration{};              // Of any replica's lease.
 };
 
 // The largest log record or snapshot chunk, in bytes.
@@ -112,10 +117,8 @@ class ReplicatedState {
   // The commit index has risen to `commit_index`. May append.
   virtual void HandleCommit(Time now, LogIndex commit_index) = 0;
 
-  // Follows StartOwning(), and precedes any commit that lacks a replaced buddy's ack. `lease`
-  // covers the buddies that this owner, or those that handed the slice to it, have replaced, except
-  // those that have returned their lease. A lease from before a takeover ends with the deposed
-  // owner's.
+  // Follows StartOwning(), and precedes any commit that lacks a replaced buddy's ack. A deposed
+  // owner counts from its replacement as the buddy, because until then each commit needs its ack.
   virtual void SetStaleLease(StaleLease lease) = 0;
 
   // Follows the SetStaleLease() for a replaced buddy, which may lack every uncommitted record. The

@@ -9,10 +9,10 @@ namespace shardnat::replication {
 // From follower to owner.
 struct Promotion {
   OwnershipCause cause = OwnershipCause::kCreation;
-  Duration inherited_lag{};           // See Log::GetInheritedLag().
-  StaleLease stale_lease;             // After a handoff, the previous owner's.
-  Time lease_end_time = Time::min();  // Of the lease that the replica had as follower.
-  uint32_t resumption_count = 0;      // See SavedReplica.
+  Duration inherited_lag{};            // See Log::GetInheritedLag().
+  Time stale_lease_end_time = kNever;  // After a handoff, the previous owner's.
+  Time lease_end_time = Time::min();   // Of the lease that the replica had as follower.
+  uint32_t resumption_count = 0;       // See SavedReplica.
 };
 
 // The table with which a follower starts.

@@ -4,11 +4,12 @@
 #include <utility>
 
 #include "base/status.h"
+#include "replication/lease.h"
 
 namespace shardnat::replication {
 namespace {
 
-constexpr Duration kMaxDuration = 24h;
+constexpr Duration kMaxDuration = kMaxLease;
 constexpr int kMinKeepalivesPerLease = 4;
 
 }  // namespace

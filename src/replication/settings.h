@@ -11,7 +11,7 @@ struct Settings {
   Duration GetConfirmationTimeout() const { return std::min(confirmation_timeout, lease); }
 
   // An owner translates only for this long after sending a request whose answer confirmed its
-  // epoch. Must be shorter than the port quarantine.
+  // epoch. The sessions that a silent former replica holds keep their ports for as long.
   Duration lease = 10s;
   // The longest time between two confirmations of a replica's role, unless faults overlap. Failure
   // detection, renewal and idle timers derive from it, so that they do not grow with the lease.

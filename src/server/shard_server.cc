@@ -7,6 +7,7 @@
 #include "io/network_interface.h"
 #include "os/clock.h"
 #include "server/bgp_session_check.h"
+#include "server/machine_id.h"
 #include "server/signals.h"
 #include "server/uplink_prober.h"
 #include "shard/measurement_requests.h"
@@ -50,7 +51,8 @@ store::ShardRegistration MakeRegistration(const config::ShardConfig& config) {
       .prefix = config.prefix,
       .failure_domain = config.failure_domain,
       .process_id = static_cast<uint32_t>(getpid()),
-      .timing = config::GetPortTiming(config.core)};
+      .timing = config::GetPortTiming(config.core),
+      .machine_id = ReadMachineId()};
   if (std::optional<Endpoint> admin = config.node.admin.listen) {
     if (admin->address == Ipv4Address()) admin->address = config.node.listen.address;
     registration.admin_address = ToString(*admin);
@@ -305,6 +307,8 @@ absl::Status ShardServer::StartCores(const store::ClusterStatePointer& state,
   for (const auto& core : cores) core->HandleClusterState(os::ReadClock(), state);
   fast_path_->RefreshNextHops().IgnoreError();  // RunMaintenance() reports it.
   status = fast_path_->Start(identity_.incarnation);
+  // A running worker is the proof that the machine's earlier processes translate nothing.
+  if (status.ok()) status = table_directory_->EndPreviousLeases();
   for (int index = 0; index < GetWorkerCount(); ++index) {
     if (status.ok()) status = StartWorker(index, std::move(cores[index]));
     absl::IgnoreLeak(cores[index].release());  // Its destructor would empty the only tables.

@@ -8,6 +8,7 @@
 #include "base/number.h"
 #include "base/status.h"
 #include "bpf/pin_directory.h"
+#include "bpf/pinned_array.h"
 #include "fastpath/kernel/kernel_fast_path.h"
 #include "os/file.h"
 
@@ -58,7 +59,15 @@ absl::StatusOr<std::unique_ptr<TableDirectory>> TableDirectory::Open(const fs::p
   }
   RETURN_IF_ERROR(tables->KeepOnlyTables(tables->previous_number_));
   RETURN_IF_ERROR(os::CreateDirectories(tables->GetNewPath()));
+  auto slices =
+      bpf::OpenPinnedMap(tables->GetTablePath(tables->previous_number_) / fastpath::kSliceMapName);
+  if (slices.ok()) tables->previous_slices_ = *std::move(slices);
   return tables;
+}
+
+absl::Status TableDirectory::EndPreviousLeases() {
+  const std::optional<os::FileDescriptor> slices = std::exchange(previous_slices_, std::nullopt);
+  return slices ? bpf::ClearArray(*slices) : absl::OkStatus();
 }
 
 fs::path TableDirectory::GetTablePath(uint64_t number) const {

@@ -7,6 +7,7 @@
 #include "absl/status/statusor.h"
 #include "bpf/chunked_array.h"
 #include "fastpath/vm_writer.h"
+#include "os/file_descriptor.h"
 #include "shard/saved_shard.h"
 
 namespace shardnat::server {
@@ -34,6 +35,9 @@ class TableDirectory {
   // Call it when the new tables are complete, and before any other node learns of a change in them.
   absl::Status ReplacePreviousTables();
 
+  // Ends the leases of the previous process's XDP program, which may remain on another interface.
+  absl::Status EndPreviousLeases();
+
   // Returns what the previous process had not yet collected. Call it once its XDP program has been
   // replaced.
   std::vector<fastpath::VmUsage> TakePreviousUsage();
@@ -58,6 +62,7 @@ class TableDirectory {
   uint64_t previous_number_ = 0;  // 0 if there are none.
   std::vector<std::unique_ptr<bpf::PinnedChunks>> previous_arrays_;
   std::unique_ptr<bpf::PinnedChunks> previous_vms_;
+  std::optional<os::FileDescriptor> previous_slices_;
 };
 
 }  // namespace shardnat::server

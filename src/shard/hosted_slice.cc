@@ -37,8 +37,9 @@ HostedSlice::HostedSlice(WorkerContext& context, const store::SliceRecord& recor
       relay_(context, record.id),
       fast_slice_(context.data_path.tables(), context.data_path.sessions(), record.id,
                   record.prefix),
-      slice_(record.id, record.prefix, context.config.slice, context.config.replication.lease,
-             std::move(random), context.now, *this, context.flow_events, fast_slice_, record.kind),
+      slice_(record.id, record.prefix, context.config.slice,
+             context.config.replication.GetConfirmationTimeout(), std::move(random), context.now,
+             *this, context.flow_events, fast_slice_, record.kind),
       replica_(context.now, context.replicas, record, slice_) {
   slice_.SetOutageHistory(context.outages);
   slice_.SetDetachHistory(context.data_path.detaches());

@@ -67,6 +67,12 @@ replication::PeerLink WorkerContext::GetPeerLink(SliceId slice, ShardId shard) {
                         .value_or(replication::UplinkReport())};
 }
 
+bool WorkerContext::MayTranslate(SliceId slice) const {
+  const auto entries = data_path.tables().GetTable<fastpath::SliceEntry>();
+  return ToNumber(slice) < entries.size() &&
+         fastpath::ToNanoseconds(now) < tunnel::LoadShared(entries[ToNumber(slice)].lease_end_ns);
+}
+
 replication::Health WorkerContext::GetHealth() const {
   using replication::Health;
   const size_t healthy_count = announcer.GetHealthyLinkCount();

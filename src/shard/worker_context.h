@@ -46,6 +46,7 @@ struct WorkerContext final : replication::Environment {
   bool MayBeCutFromHost() const override {
     return data_path.HasUnreachableHost() && peers.AreAllLinksDown();
   }
+  bool MayTranslate(SliceId slice) const override;
   const store::ClusterState& GetClusterState() const override { return *cluster_state; }
 
   // Returns null if `shard` is this shard or is not registered.

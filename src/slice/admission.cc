@@ -134,13 +134,18 @@ void Admission::CreateSession(Time now, const TransitPacket& packet) {
   context_.activity.Add(Activity::kSessionCreated);
 }
 
-void Admission::ReplaceEndedSession(Time now, const TransitPacket& packet, nat::Session& session) {
-  const Time lease_end_time =
+void Admission::DisplaceSession(Time now, nat::Session& session, nat::EndReason reason) {
+  const Time release_time =
       sessions_.clock().ToTime(sessions_.lifetimes().GetPortReleaseTick(session));
-  const Duration quarantine = context_.settings.nat.port_quarantine_same_remote;
-  closure_.WithholdPort(now, session.GetPublicEndpoint(),
-                        std::max(now, lease_end_time) + quarantine, log_);
-  logger_.Delete(session);
+  if (release_time > now) {
+    closure_.WithholdPort(now, session.GetPublicEndpoint(),
+                          release_time + context_.settings.nat.port_quarantine_same_remote, log_);
+  }
+  logger_.Delete(session, reason);
+}
+
+void Admission::ReplaceEndedSession(Time now, const TransitPacket& packet, nat::Session& session) {
+  DisplaceSession(now, session, nat::EndReason::kClosed);
   queues_.PushPacket(now, {WaitCause::kSessionCommit, sessions_.GetId(session)}, packet);
 }
 

@@ -37,6 +37,9 @@ class Admission : private quota::QuotaDelegate {
   // If it creates a session, `packet` waits in the kCreateCommit queue. The flow
   // may have a live session with nat::Session::has_ended, which it then revives.
   void AdmitPacket(Time now, const TransitPacket& packet);
+  // Deletes the live `session` at once, because its flow needs another. Its port is withheld while
+  // a former replica may translate it.
+  void DisplaceSession(Time now, nat::Session& session, nat::EndReason reason);
   // Starts loading what an admission and a session's end read for `tenant`.
   void PrefetchTenant(TenantId tenant) const {
     quotas_.PrefetchTenant(tenant);
@@ -69,8 +72,8 @@ class Admission : private quota::QuotaDelegate {
   std::optional<Obstacle> FindObstacle(Time now, TenantId tenant) const;
   bool IsAdmitted(const packet::FlowKey& flow) const;
   void CreateSession(Time now, const TransitPacket& packet);
-  // For a flow that may no longer get the address of its ended `session`. A deposed replica may
-  // still translate that, so its port stays withheld. `packet` is processed again after the commit.
+  // For a flow that may no longer get the address of its ended `session`. `packet` is processed
+  // again after the commit.
   void ReplaceEndedSession(Time now, const TransitPacket& packet, nat::Session& session);
   // Returns null if this slice has no port for `packet`.
   const nat::Session* BindPort(Time now, const TransitPacket& packet);

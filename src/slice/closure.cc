@@ -56,10 +56,17 @@ Duration Closure::GetReuseDelay(Duration idle_timeout) const {
          context_.settings.nat.port_quarantine_same_remote;
 }
 
-Time Closure::GetEndTime() const {
+Time Closure::GetEndTime(const nat::SessionTable& sessions) const {
+  const nat::TickClock& clock = sessions.clock();
+  const nat::Tick start_tick = clock.ToTick(start_time_);
+  if (!context_.output.MayHaveLostFlows()) {
+    return clock.ToTime(sessions.lifetimes().GetStaleLeaseEndTick(start_tick));
+  }
+  const Time idle_start =
+      std::max(start_time_, clock.ToTime(sessions.lifetimes().GetLateUseTick(start_tick)));
   const nat::IdleTimeouts& longest = context_.longest_timeouts;
-  return start_time_ + GetReuseDelay(std::max({longest.tcp_established, longest.tcp_opening,
-                                               longest.tcp_closed, longest.udp, longest.icmp}));
+  return idle_start + GetReuseDelay(std::max({longest.tcp_established, longest.tcp_opening,
+                                              longest.tcp_closed, longest.udp, longest.icmp}));
 }
 
 bool Closure::IsWithholdingPorts(Time now, Ipv4Address address) const {

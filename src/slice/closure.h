@@ -4,6 +4,7 @@
 
 #include "absl/container/btree_map.h"
 #include "absl/status/status.h"
+#include "nat/session_table.h"
 #include "packet/packet_view.h"
 #include "replication/replicated_state.h"
 #include "slice/overflow.pb.h"
@@ -19,8 +20,9 @@ class Closure {
   explicit Closure(const SliceContext& context) : context_(context) {}
 
   bool IsClosed() const { return reset_epoch_ != 0; }
-  // Of a closed slice, under the timeouts that are now in force.
-  Time GetEndTime() const;
+  // Of a closed slice, under the timeouts that are now in force. Even if the operator has
+  // declared the lost flows ended, the lost replicas' leases must have ended too.
+  Time GetEndTime(const nat::SessionTable& sessions) const;
   bool IsWithholdingPorts() const { return IsClosed() || !release_times_.empty(); }
   bool IsWithholdingPorts(Time now, Ipv4Address address) const;
   bool IsWithheld(Time now, Endpoint public_endpoint) const;

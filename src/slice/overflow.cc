@@ -233,7 +233,7 @@ void Overflow::AnswerPortQuery(SliceId source, const proto::PortQuery& query) {
 Time Overflow::PollClosure(Time now) {
   Closure& closure = table_.closure();
   if (!closure.IsClosed()) return kNever;
-  if (now < closure.GetEndTime() && context_.output.MayHaveLostFlows()) return closure.GetEndTime();
+  if (const Time end_time = closure.GetEndTime(table_.sessions()); now < end_time) return end_time;
   closure.Open(now, log_);
   return kNever;
 }

@@ -39,7 +39,8 @@ Ownership::Ownership(Time now, Epoch epoch, replication::OwnershipCause cause,
       admission_(context, epoch, log, table, queues_, emitter_, *this),
       holder_summaries_(context),
       overflow_(context, epoch, table, log, address_policy_) {
-  table.StartOwning(now, GetInheritance(cause, log, context.settings), context.lease, log, *this);
+  table.StartOwning(now, GetInheritance(cause, log, context.settings), context.confirmation_timeout,
+                    log, *this);
   if (cause == replication::OwnershipCause::kReset) {
     table.closure().Close(now, epoch, log);
     table.referrals().MarkLost(log);
@@ -211,7 +212,8 @@ void Ownership::HandleSessionConfirmed(Time now, nat::Session& session, bool is_
   if (is_new && RefuseLatePackets(now, {WaitCause::kCreateCommit}, id)) {
     queues_.ReleaseFrontPacket(now, {WaitCause::kCreateCommit}, handle);
   } else if (is_new && !RefuseLatePackets(now, key, id)) {
-    return table_.nat().logger().Delete(session, nat::EndReason::kAbandoned);
+    table_.nat().logger().EndSession(now, session, nat::EndReason::kAbandoned);
+    return;
   }
   queues_.ReleaseAllPackets(now, key, handle);
 }

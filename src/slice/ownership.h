@@ -39,8 +39,8 @@ class Ownership final : private SessionObserver, private PacketProcessor {
 
  private:
   void HandleSessionConfirmed(Time now, nat::Session& session, bool is_new) override;
-  void HandleSessionEnded(TenantId tenant) override {
-    admission_.quotas().RecordEndedSession(tenant);
+  void HandleCountChange(TenantId tenant) override {
+    admission_.quotas().RecordCountChange(tenant);
   }
   void HandleSessionRemoved(Time now, nat::SessionId id, TenantId tenant) override;
   void ProcessPacket(Time now, TransitPacket& packet) override {

@@ -96,12 +96,13 @@ void PacketPath::ProcessOutbound(Time now, TransitPacket& packet) {
     // A VM that has taken over an inside address cannot use its predecessor's session.
     if (!packet.CanOpenSession()) return lookups_.ContinueLookup(now, packet);
     if (session->status == nat::SessionStatus::kLive) {
-      logger_.Delete(*session, nat::EndReason::kVmDetached);
+      admission_.DisplaceSession(now, *session, nat::EndReason::kVmDetached);
     }
   } else if (session->status == nat::SessionStatus::kUnconfirmed) {
     nat::PacketTracker::ConfirmByPacket(*session, packet.view, packet.direction);
   } else if (session->status == nat::SessionStatus::kLive && packet.CanOpenSession() &&
-             marks.is_previous_closed && marks.connection_number > session->connection_number) {
+             (marks.is_previous_closed || session->idle_state == nat::IdleState::kDormant) &&
+             marks.connection_number > session->connection_number) {
     logger_.EndSession(now, *session);
   }
   if (session->status != nat::SessionStatus::kLive) return QueueForSession(now, packet, *session);

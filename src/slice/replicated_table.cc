@@ -151,12 +151,13 @@ void ReplicatedTable::PrefetchRecords(std::span<const Bytes> records) const {
   nat_.applier().PrefetchRecords(session_records);
 }
 
-void ReplicatedTable::StartOwning(Time now, nat::Inheritance inheritance, Duration lease,
-                                  replication::Log& log, SessionObserver& observer) {
+void ReplicatedTable::StartOwning(Time now, nat::Inheritance inheritance,
+                                  Duration confirmation_timeout, replication::Log& log,
+                                  SessionObserver& observer) {
   log_ = &log;
   observer_ = &observer;
   last_record_index_ = 0;
-  nat_.StartOwning(now, inheritance, lease);
+  nat_.StartOwning(now, inheritance, confirmation_timeout);
 }
 
 void ReplicatedTable::StopOwning() {

@@ -20,7 +20,7 @@ class SessionObserver {
   // These are those of nat::SessionDelegate.
   virtual void HandleSessionConfirmed(Time now, nat::Session& session, bool is_new) = 0;
   virtual void PrefetchTenant(TenantId tenant) const = 0;
-  virtual void HandleSessionEnded(TenantId tenant) = 0;
+  virtual void HandleCountChange(TenantId tenant) = 0;
   virtual void HandleSessionRemoved(Time now, nat::SessionId id, TenantId tenant) = 0;
 };
 
@@ -66,8 +66,8 @@ class ReplicatedTable : private nat::SessionDelegate {
 
   // See nat::SessionReplica::StartOwning(). `log` and `observer` must stay valid until
   // StopOwning().
-  void StartOwning(Time now, nat::Inheritance inheritance, Duration lease, replication::Log& log,
-                   SessionObserver& observer);
+  void StartOwning(Time now, nat::Inheritance inheritance, Duration confirmation_timeout,
+                   replication::Log& log, SessionObserver& observer);
 
   // As owner.
   void StopOwning();
@@ -85,7 +85,7 @@ class ReplicatedTable : private nat::SessionDelegate {
     observer_->HandleSessionConfirmed(now, session, is_new);
   }
   void PrefetchTenant(TenantId tenant) const override { observer_->PrefetchTenant(tenant); }
-  void HandleSessionEnded(TenantId tenant) override { observer_->HandleSessionEnded(tenant); }
+  void HandleCountChange(TenantId tenant) override { observer_->HandleCountChange(tenant); }
   void HandleSessionRemoved(Time now, nat::SessionId id, const nat::Session& session) override;
 
   const SliceContext& context_;

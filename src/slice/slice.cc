@@ -14,9 +14,9 @@
 
 namespace shardnat::slice {
 
-Slice::Slice(SliceId id, Ipv4Prefix prefix, const Settings& settings, Duration lease, Random random,
-             Time now, SliceOutput& output, nat::FlowEventSink* flow_events, FastSlice& fast_slice,
-             store::SliceKind kind)
+Slice::Slice(SliceId id, Ipv4Prefix prefix, const Settings& settings, Duration confirmation_timeout,
+             Random random, Time now, SliceOutput& output, nat::FlowEventSink* flow_events,
+             FastSlice& fast_slice, store::SliceKind kind)
     : random_(std::move(random)),
       flow_events_(flow_events),
       fast_slice_(fast_slice),
@@ -24,7 +24,7 @@ Slice::Slice(SliceId id, Ipv4Prefix prefix, const Settings& settings, Duration l
                .prefix = prefix,
                .kind = kind,
                .settings = settings,
-               .lease = lease,
+               .confirmation_timeout = confirmation_timeout,
                .output = output,
                .translator = nat::Translator(
                    settings.nat, std::bind_front(&FastSlice::AllocateIpId, &fast_slice)),
@@ -44,7 +44,8 @@ std::unique_ptr<ReplicatedTable> Slice::CreateTable(Time now) {
 
 absl::Status Slice::Restore(Time now, const nat::SavedTable& saved) {
   RETURN_IF_ERROR(table_->Restore(now, saved));
-  // An owner adds the lease to this time, which covers the previous process's XDP program.
+  // An owner adds the confirmation timeout to this time, which covers the previous process's XDP
+  // program.
   table_->sessions().lifetimes().RecordUnseenPackets(now);
   restore_time_ = now;
   table_->SetHoldsSlice();
@@ -200,8 +201,9 @@ Time Slice::GetOldestHeldArrival() const {
 uint32_t Slice::GetSessionCount() const { return table_->sessions().GetSessionCount(); }
 
 SliceStatus Slice::GetStatus() const {
-  const bool is_closed =
-      ownership_ && table_->closure().IsClosed() && context_.output.MayHaveLostFlows();
+  const Time closure_end_time = ownership_ && table_->closure().IsClosed()
+                                    ? table_->closure().GetEndTime(table_->sessions())
+                                    : Time::min();
   const nat::PortAllocator& ports = table_->sessions().ports();
   return {.session_count = GetSessionCount(),
           .pending_session_count = table_->nat().logger().GetPendingCount(),
@@ -211,9 +213,7 @@ SliceStatus Slice::GetStatus() const {
                                                      : ports.GetUsage().GetUtilization(),
           .added_prefixes = GetAddedPrefixes(),
           .referral_count = table_->referrals().GetCount(),
-          .closed_duration =
-              is_closed ? std::max<Duration>(table_->closure().GetEndTime() - last_poll_time_, 1ms)
-                        : 0s,
+          .closed_duration = std::max(closure_end_time, last_poll_time_) - last_poll_time_,
           .refusals = context_.refusals.GetTotals(),
           .drops = context_.drops,
           .outbound_fragment_drops = context_.outbound_reassembler.GetDropCounters(),

@@ -23,11 +23,11 @@ class Ownership;
 // A replication::Replica changes the role through the ReplicatedState interface.
 class Slice final : public replication::ReplicatedState {
  public:
-  // `settings` must be valid, and `lease` is the duration of an owner's lease. `output`,
-  // `fast_slice` and `flow_events`, which may be null, must outlive the slice.
-  Slice(SliceId id, Ipv4Prefix prefix, const Settings& settings, Duration lease, Random random,
-        Time now, SliceOutput& output, nat::FlowEventSink* flow_events, FastSlice& fast_slice,
-        store::SliceKind kind = store::SliceKind::kNative);
+  // `settings` must be valid, and `confirmation_timeout` is that of replication::Settings.
+  // `output`, `fast_slice` and `flow_events`, which may be null, must outlive the slice.
+  Slice(SliceId id, Ipv4Prefix prefix, const Settings& settings, Duration confirmation_timeout,
+        Random random, Time now, SliceOutput& output, nat::FlowEventSink* flow_events,
+        FastSlice& fast_slice, store::SliceKind kind = store::SliceKind::kNative);
   ~Slice() override;
 
   // Fills the empty table with that of the previous process.
@@ -101,7 +101,8 @@ class Slice final : public replication::ReplicatedState {
                    replication::Log& log) override;
   void HandleCommit(Time now, replication::LogIndex commit_index) override;
   void SetStaleLease(replication::StaleLease lease) override {
-    table_->sessions().lifetimes().SetStaleLease(lease.replacement_time, lease.end_time);
+    table_->sessions().lifetimes().SetStaleLease(lease.replacement_time, lease.end_time,
+                                                 lease.last_return_time, lease.max_duration);
   }
   void HandleBuddyReplacement(Time now) override {
     table_->nat().logger().RevokeUncommittedDeletes(now);

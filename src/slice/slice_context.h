@@ -30,7 +30,7 @@ struct SliceContext {
   const Ipv4Prefix prefix;
   const store::SliceKind kind;
   Settings settings;
-  const Duration lease;
+  const Duration confirmation_timeout;  // See replication::Settings.
   SliceOutput& output;
   nat::Translator translator;
   // Separate, so that fragments from the internet cannot displace those of VMs.

@@ -166,17 +166,30 @@ bool LacksSeenSlice(const ClusterState& state, Ipv4Prefix prefix, const SeenSlic
   });
 }
 
-// Whether the last slice with some address in `prefix` may have left live flows.
-bool InheritsLostFlows(const ClusterState& state, Ipv4Prefix prefix) {
-  std::vector<Ipv4Prefix> lost_prefixes;
+// Gives the new `record` what the last slice with each of its addresses has left.
+void InheritFromRemovedSlices(const ClusterState& state, SliceRecord& record) {
+  std::vector<const SliceRecord*> predecessors;
   for (const auto& [id, slice] : state.slices) {
-    if (!slice.prefix.Overlaps(prefix)) continue;
-    std::erase_if(lost_prefixes, [later = slice.prefix](Ipv4Prefix lost) {
-      return later.Overlaps(lost) && later.length <= lost.length;
+    if (!slice.prefix.Overlaps(record.prefix)) continue;
+    std::erase_if(predecessors, [later = slice.prefix](const SliceRecord* earlier) {
+      return later.Overlaps(earlier->prefix) && later.length <= earlier->prefix.length;
     });
-    if (slice.inherits_lost_flows) lost_prefixes.push_back(slice.prefix);
+    predecessors.push_back(&slice);
   }
-  return !lost_prefixes.empty();
+  for (const SliceRecord* slice : predecessors) {
+    for (const FormerReplica& entry : slice->former_replicas) AddFormerReplica(record, entry);
+    if (!slice->inherits_lost_flows) continue;
+    record.inherits_lost_flows = true;
+    AddLostReplicas(record, *slice, slice->generation);
+  }
+}
+
+void SetFirstLocalIncarnation(const ShardRegistration* previous, ShardRegistration& registration) {
+  const bool is_same_machine = previous != nullptr && !registration.machine_id.empty() &&
+                               previous->machine_id == registration.machine_id &&
+                               previous->endpoint == registration.endpoint;
+  registration.first_local_incarnation =
+      is_same_machine ? previous->first_local_incarnation : registration.incarnation;
 }
 
 absl::StatusOr<const SliceRecord*> FindSlice(const ClusterState& state, SliceId slice) {
@@ -207,7 +220,9 @@ absl::StatusOr<Transaction> PlanRegistration(const ClusterState& state,
   for (const auto& [id, slice] : state.slices) {
     exceed_incarnation(slice.owner);
     if (slice.buddy) exceed_incarnation(*slice.buddy);
+    for (const FormerReplica& entry : slice.former_replicas) exceed_incarnation(entry.replica);
   }
+  SetFirstLocalIncarnation(previous, registration);
   Transaction transaction;
   AddCompareAndSwap(transaction, registration, GetRevision(previous));
   return transaction;
@@ -232,12 +247,12 @@ absl::StatusOr<std::vector<SliceRecord>> MakeSliceRecords(const ClusterState& st
       .prefix = {prefix.base, static_cast<uint8_t>(prefix.length + std::countr_zero(count))},
       .generation = version.generation,
       .epoch = version.epoch,
-      .initial_epoch = version.epoch};
+      .initial_epoch = version.epoch,
+      .inherits_lost_flows = has_lost_slices};
   std::vector<SliceRecord> records;
   for (uint32_t index = 0; index < count; ++index) {
     record.id = static_cast<SliceId>(first_id + index);
-    record.inherits_lost_flows = has_lost_slices || InheritsLostFlows(state, record.prefix);
-    records.push_back(record);
+    InheritFromRemovedSlices(state, records.emplace_back(record));
     record.prefix.base.value += record.prefix.GetAddressCount();
   }
   return records;
@@ -252,6 +267,7 @@ absl::StatusOr<Transaction> PlanResumption(const ClusterState& state,
   }
   if (previous != nullptr)
     registration.lost_timeout = std::max(registration.lost_timeout, previous->lost_timeout);
+  SetFirstLocalIncarnation(previous, registration);
   Transaction transaction;
   AddCompareAndSwap(transaction, registration, GetRevision(previous));
   const ShardIntent* intent = state.intents.Find(registration.id);

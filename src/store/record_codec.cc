@@ -140,12 +140,23 @@ Transaction::Write EncodeRecord(const SliceRecord& record) {
   message.set_removed(record.removed);
   message.set_inherits_lost_flows(record.inherits_lost_flows);
   message.set_kind(static_cast<proto::Slice::Kind>(record.kind));
+  message.set_lease_ms(record.lease / 1ms);
+  for (const FormerReplica& former : record.former_replicas) {
+    proto::Slice::FormerReplica& entry = *message.add_former_replicas();
+    entry.set_slice(ToNumber(former.slice));
+    EncodeReplica(former.replica, *entry.mutable_replica());
+    entry.set_generation(former.generation);
+    entry.set_lease_ms(former.lease / 1ms);
+  }
   return MakeWrite(GetSliceKey(record.id), message.SerializeAsString());
 }
 
 absl::StatusOr<SliceRecord> DecodeSliceRecord(const KeyValue& entry) {
   ASSIGN_OR_RETURN(const auto message, DecodeMessage<proto::Slice>(entry));
-  if (!proto::Slice::Kind_IsValid(message.kind())) return MakeMalformedError(entry);
+  if (!proto::Slice::Kind_IsValid(message.kind()) ||
+      std::cmp_greater(message.former_replicas_size(), kMaxFormerReplicaCount)) {
+    return MakeMalformedError(entry);
+  }
   SliceRecord record{.id = static_cast<SliceId>(message.id()),
                      .prefix = DecodePrefix(message.prefix()),
                      .native_shard = static_cast<ShardId>(message.native_shard()),
@@ -157,9 +168,15 @@ absl::StatusOr<SliceRecord> DecodeSliceRecord(const KeyValue& entry) {
                      .removed = message.removed(),
                      .inherits_lost_flows = message.inherits_lost_flows(),
                      .kind = static_cast<SliceKind>(message.kind()),
+                     .lease = message.lease_ms() * 1ms,
                      .revision = entry.revision};
   if (message.has_buddy()) record.buddy = DecodeReplica(message.buddy());
   if (message.has_outgoing_buddy()) record.outgoing_buddy = DecodeReplica(message.outgoing_buddy());
+  for (const proto::Slice::FormerReplica& former : message.former_replicas()) {
+    record.former_replicas.push_back({static_cast<SliceId>(former.slice()),
+                                      DecodeReplica(former.replica()), former.generation(),
+                                      former.lease_ms() * 1ms});
+  }
   return record;
 }
 
@@ -174,10 +191,11 @@ Transaction::Write EncodeRecord(const ShardRegistration& record) {
   message.set_failure_domain(record.failure_domain);
   message.set_admin_address(record.admin_address);
   message.set_process_id(record.process_id);
-  message.set_lease_ns(record.timing.lease.count());
   message.set_max_packet_age_ns(record.timing.max_packet_age.count());
   message.set_port_quarantine_ns(record.timing.port_quarantine.count());
   message.set_lost_timeout_ns(record.lost_timeout.count());
+  message.set_machine_id(record.machine_id);
+  message.set_first_local_incarnation(record.first_local_incarnation);
   for (const auto& [prefix, epoch] : record.lost_slices) {
     proto::Registration::LostSlice& slice = *message.add_lost_slices();
     EncodePrefix(prefix, *slice.mutable_prefix());
@@ -198,10 +216,11 @@ absl::StatusOr<ShardRegistration> DecodeShardRegistration(const KeyValue& entry)
       .failure_domain = message.failure_domain(),
       .admin_address = message.admin_address(),
       .process_id = message.process_id(),
-      .timing = {Duration(message.lease_ns()), Duration(message.max_packet_age_ns()),
-                 Duration(message.port_quarantine_ns())},
+      .timing = {Duration(message.max_packet_age_ns()), Duration(message.port_quarantine_ns())},
       .lost_slices = DecodeLostSlices(message),
       .lost_timeout = Duration(message.lost_timeout_ns()),
+      .machine_id = message.machine_id(),
+      .first_local_incarnation = message.first_local_incarnation(),
       .revision = entry.revision};
 }
 

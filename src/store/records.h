@@ -16,9 +16,8 @@
 
 namespace shardnat::store {
 
-// The timers that keep a deposed replica's packets from a port that another shard has bound again.
+// The timers that keep one shard's packets from a port that another shard has bound again.
 struct PortTiming {
-  Duration lease{};
   Duration max_packet_age{};
   Duration port_quarantine{};
 
@@ -30,6 +29,12 @@ using PrefixEpochs = std::map<Ipv4Prefix, Epoch>;
 
 // What a shard states about itself when it starts. It does not imply that the shard is alive.
 struct ShardRegistration {
+  // Whether `earlier` can translate nothing once this incarnation's workers run.
+  bool HasDisabled(Incarnation earlier) const {
+    return first_local_incarnation != 0 && first_local_incarnation <= earlier &&
+           earlier < incarnation;
+  }
+
   ShardId id{};
   Incarnation incarnation = 0;
   Endpoint endpoint;  // The base for GetWorkerEndpoint().
@@ -43,6 +48,9 @@ struct ShardRegistration {
   PrefixEpochs lost_slices;
   // The longest idle timeout of a tenant when the store lost slices. Later registrations keep it.
   Duration lost_timeout{};
+  std::string machine_id;  // The same after a reboot. Empty if it is unknown.
+  // The shard's incarnations from this one on have run on this machine, with this `endpoint`.
+  Incarnation first_local_incarnation = 0;
 
   Revision revision = 0;
 

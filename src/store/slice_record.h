@@ -2,9 +2,11 @@
 
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include "base/address.h"
 #include "base/ids.h"
+#include "base/time.h"
 #include "store/transaction.h"
 
 namespace shardnat::store {
@@ -26,6 +28,19 @@ enum class SliceKind : uint8_t {
 };
 
 std::string_view GetName(SliceKind kind);  // "native", "shared" or "dedicated".
+
+// A replica that its slice's record no longer names, and whose lease may still run.
+struct FormerReplica {
+  SliceId slice{};    // Of that record, which may be a removed slice with the same addresses.
+  ReplicaId replica;  // With incarnation 0, the entry stands for several, and can only expire.
+  uint64_t generation = 0;  // Of the write that has ended its role.
+  Duration lease{};         // The lease ends at most this long after that write.
+
+  auto operator<=>(const FormerReplica&) const = default;
+};
+
+// Keeps a record within one message.
+inline constexpr size_t kMaxFormerReplicaCount = 16;
 
 // Names the replicas that hold every session of a slice. It changes only by compare-and-swap.
 struct SliceRecord {
@@ -51,6 +66,10 @@ struct SliceRecord {
   // A removed slice with these addresses may have left live flows. On a removed slice, it did.
   bool inherits_lost_flows = false;
   SliceKind kind = SliceKind::kNative;
+  // Neither replica has a longer lease, whatever its settings. 0 before the first buddy, and in a
+  // record of release 0.6.0, whose leases are shorter than the quarantine after a reset.
+  Duration lease{};
+  std::vector<FormerReplica> former_replicas;  // Oldest first.
 
   Revision revision = 0;  // Of the key; not part of the value.
 
@@ -64,8 +83,13 @@ bool IsNewer(const SliceRecord& left, const SliceRecord& right);
 // false was lost by the store, which then accepted another write in its place.
 bool MayDescendFrom(const SliceRecord& left, const SliceRecord& right);
 
+void AddFormerReplica(SliceRecord& record, FormerReplica entry);
+// Adds the owner and the buddy of `previous` to `record`. The write of `generation` ends their
+// roles.
+void AddLostReplicas(SliceRecord& record, const SliceRecord& previous, uint64_t generation);
+
 // Returns the record that follows `record` when `owner` restarts the slice with no sessions.
-SliceRecord MakeResetRecord(SliceRecord record, ReplicaId owner);
+SliceRecord MakeResetRecord(const SliceRecord& previous, ReplicaId owner);
 
 Transaction::Write EncodeRecord(const SliceRecord& record);
 absl::StatusOr<SliceRecord> DecodeSliceRecord(const KeyValue& entry);

@@ -125,7 +125,7 @@ def test_interrupted_start_leaves_nothing(tmp_path):
     ("--set=timeouts.udpp=5s", "timeouts.udpp"),
     ("--set=flowlog.directory=log", "flow_log"),
     ("--set=shard-9:log.level=info", "shard-9"),
-    ("--set=timeouts.port_quarantine=1s", "lease"),
+    ("--set=timeouts.port_quarantine=1s", "max_packet_age"),
 ])
 def test_invalid_option_is_refused(tmp_path, cleanup, option, expected_error):
     cluster = Cluster(tmp_path)

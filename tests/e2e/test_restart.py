@@ -129,11 +129,15 @@ def test_usage_includes_the_packets_of_the_time_without_a_process(start_cluster)
     assert count_packets() <= 205
 
 
+def open_pinned_map(directory, name):
+    path = ctypes.create_string_buffer(bytes(next(directory.glob(f"tables-*/{name}"))))
+    attributes = struct.pack("QII", ctypes.addressof(path), 0, 0)
+    return ctypes.CDLL(None).syscall(321, 7, attributes, len(attributes))  # BPF_OBJ_GET.
+
+
 def damage_first_session(directory):
     """Flips a bit in the remote address of the first entry that is in use."""
-    path = ctypes.create_string_buffer(bytes(next(directory.glob("tables-*/sessions-0"))))
-    attributes = struct.pack("QII", ctypes.addressof(path), 0, 0)
-    descriptor = ctypes.CDLL(None).syscall(321, 7, attributes, len(attributes))  # BPF_OBJ_GET.
+    descriptor = open_pinned_map(directory, "sessions-0")
     with mmap.mmap(descriptor, 128 * SESSION_ENTRY_SIZE) as entries:
         offset = next(offset for offset in range(0, len(entries), SESSION_ENTRY_SIZE)
                       if entries[offset] != 0)
@@ -147,8 +151,13 @@ def test_shards_with_damaged_and_outdated_tables_catch_up(start_cluster, start_t
     open_busy_and_idle_flows(traffic)
     kill_nodes(cluster, SHARDS)
     damage_first_session(get_table_directory(cluster, "shard-0"))
-    run_on_all(cluster.start_node, SHARDS)
-    cluster.wait_for_failback("shard-0")
+    descriptor = open_pinned_map(get_table_directory(cluster, "shard-0"), "slices")
+    with mmap.mmap(descriptor, mmap.PAGESIZE) as old_leases:
+        assert any(old_leases[:])
+        run_on_all(cluster.start_node, SHARDS)
+        cluster.wait_for_failback("shard-0")
+        assert not any(old_leases[:]), "the previous program could still translate"
+    os.close(descriptor)
     assert count_events(cluster, "shard-0", "has a wrong checksum") == 1
     traffic.audit_flows()
 

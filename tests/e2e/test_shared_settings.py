@@ -53,16 +53,19 @@ def test_shard_check_refuses_a_packet_age_that_exceeds_the_quarantine_of_others(
     assert result.returncode == 1 and "with a longer quarantine" in result.stderr
 
 
-def test_deposed_shard_with_a_long_lease_stops_within_the_quarantine_of_others(start_cluster):
+def test_shards_with_a_short_lease_wait_for_a_deposed_shards_long_one(start_cluster):
     cluster = start_cluster(shards=3, hosts=1, tenants=1, settings=SHORT_TIMERS)
-    restart_shard(cluster, {"failover.lease": "60s", "timeouts.port_quarantine": "65s"})
+    restart_shard(cluster, {"failover.lease": "60s"})
     cluster.wait_for_failback(SHARD)
-    warnings = list_warnings(cluster)
+    time.sleep(1)  # The owner records its lease.
 
     cluster.partition_nodes([SHARD], ["shard-1", "shard-2", "etcd-0"])
     wait_until(lambda: all(row["owner"] != SHARD for row in cluster.get_status()["slices"]),
                f"{SHARD} is deposed")
-    time.sleep(SHORT_QUARANTINE_S)  # The new owner may now bind a freed port again.
+    time.sleep(SHORT_QUARANTINE_S)  # The new owner could now bind a freed port again.
     _, report = send_admin_request(cluster, SHARD, "/v1/status", read_admin_token(cluster))
-    assert not [row for row in json.loads(report)["slices"] if row["has_lease"]]
-    assert {"settings_conflict", "timing_adapted"} <= warnings.keys()
+    leased_slices = {row["id"] for row in json.loads(report)["slices"] if row["has_lease"]}
+    assert leased_slices
+    for row in cluster.get_status()["slices"]:
+        if row["id"] in leased_slices:
+            assert [holder["shard"] for holder in row["lease_holders"]] == [SHARD]

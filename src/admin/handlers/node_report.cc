@@ -103,6 +103,12 @@ json BuildSliceReport(const shard::HostedSliceStatus& hosted) {
   const nat::PortUsage& ports = hosted.slice.ports;
   std::vector<std::string> prefixes = {ToString(record.prefix)};
   for (const Ipv4Prefix prefix : hosted.slice.added_prefixes) prefixes.push_back(ToString(prefix));
+  json lease_holders = json::array();
+  for (const auto& [shard, remaining] : replica.lease_holders) {
+    lease_holders.push_back(
+        {{"shard", ToString(shard)},
+         {"remaining_seconds", std::chrono::ceil<std::chrono::seconds>(remaining).count()}});
+  }
   return {{"id", record.id},
           {"prefix", ToString(record.prefix)},
           {"prefixes", prefixes},
@@ -117,6 +123,8 @@ json BuildSliceReport(const shard::HostedSliceStatus& hosted) {
           {"role", GetName(replica.role)},
           {"protection", GetName(replica.protection)},
           {"has_lease", replica.has_lease},
+          {"lease_holders", lease_holders},
+          {"retained_port_count", ports.retained_count},
           {"routed", hosted.is_routed},
           {"uncommitted_record_count", replica.uncommitted_record_count},
           {"session_count", hosted.slice.session_count},

@@ -20,7 +20,7 @@ constexpr const char* kMapName = nullptr;
 template <>
 constexpr const char* kMapName<ShardEntry> = "shard";
 template <>
-constexpr const char* kMapName<SliceEntry> = "slices";
+constexpr const char* kMapName<SliceEntry> = kSliceMapName;
 template <>
 constexpr const char* kMapName<Session> = "sessions";
 template <>
@@ -81,6 +81,7 @@ absl::StatusOr<KernelFastPath> KernelFastPath::Load(const Config& config, const 
     status.Update(path.PrepareTable<Entry>(GetEntryCount<Entry>(config, cpu_count), pin_directory));
   });
   RETURN_IF_ERROR(status);
+  if (!pin_directory.empty()) object.PinMap(kSliceMapName, pin_directory);
   object.SetEntryCount("token_buckets", kMaxAccountCount);
   object.SetEntryCount("next_hops", kMaxNextHopCount);
   object.SetEntryCount("worker_queues", path.queues_.size());

@@ -15,12 +15,15 @@
 
 namespace shardnat::fastpath {
 
+// The map with the leases. Zero bytes disable it in any version.
+inline constexpr const char* kSliceMapName = "slices";
+
 // A shard's XDP program, with new, empty tables. The program runs on after this object or its
 // process has ended, until its leases end or another program replaces it.
 class KernelFastPath {
  public:
   // `config` must be valid. Each worker gets two queues of `queue_byte_count`, a power of two.
-  // The sessions, the blocks and the VMs are pinned in `pin_directory`, unless that is empty.
+  // The slices, sessions, blocks and VMs are pinned in `pin_directory`, unless that is empty.
   static absl::StatusOr<KernelFastPath> Load(const Config& config, const Listener& listener,
                                              uint32_t queue_byte_count, Random& random,
                                              const std::filesystem::path& pin_directory = {});

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "replication/witness.h"
+#include "store/actions.h"
 #include "store/cluster_state_builder.h"
 #include "store/keys.h"
 
@@ -19,7 +20,8 @@ class ReplicaCluster::Process final : public Environment, public store::StoreCli
   };
 
   Process(ReplicaCluster& cluster, store::ReplicaId id)
-      : context{id, cluster.settings_, kHeartbeatInterval, *this, *this, *this},
+      : context{id,   cluster.GetSettings(ToNumber(id.shard)), kHeartbeatInterval, *this, *this,
+                *this},
         contacts(cluster.shard_count_),
         cluster_(cluster),
         index_(ToNumber(id.shard)),
@@ -193,13 +195,16 @@ bool ReplicaCluster::RunUntilProtected(int owner, int buddy, Duration timeout) {
 
 void ReplicaCluster::CrashShard(int shard) { processes_.at(shard).reset(); }
 
-void ReplicaCluster::StartShard(int shard) {
-  const store::ShardRegistration registration{
+void ReplicaCluster::StartShard(int shard, const std::string& machine_id) {
+  store::ShardRegistration registration{
       .id = static_cast<ShardId>(shard),
       .incarnation = ++last_unique_number_,
       .endpoint = {Ipv4Address::FromOctets(10, 0, 0, shard), 7000},
-      .prefix = {Ipv4Address::FromOctets(198, 18, 0, shard), 32}};
-  store_.Execute({.writes = {store::EncodeRecord(registration)}});
+      .prefix = {Ipv4Address::FromOctets(198, 18, 0, shard), 32},
+      .machine_id = machine_id};
+  const store::ClusterStatePointer state =
+      store::ClusterStateBuilder().ApplyListing(store_.revision(), store_.ListChanges());
+  store_.Execute(store::PlanRegistration(*state, registration).value());
   processes_.at(shard) =
       std::make_unique<Process>(*this, store::ReplicaId{registration.id, registration.incarnation});
 }
@@ -220,6 +225,12 @@ KeySetState::Key ReplicaCluster::InsertKey(int shard) {
 
 void ReplicaCluster::InsertKeys(int shard, int count) {
   for (int index = 0; index < count; ++index) InsertKey(shard);
+}
+
+Settings ReplicaCluster::GetSettings(int shard) const {
+  Settings settings = settings_;
+  settings.lease = faults_.at(shard).lease.value_or(settings.lease);
+  return settings;
 }
 
 KeySetState& ReplicaCluster::GetState(int shard) { return processes_.at(shard)->state; }
@@ -306,7 +317,7 @@ void ReplicaCluster::CheckOwners() {
     const KeySetState::Ownership& ownership = GetState(shard).last_ownership();
     epoch_start_times_.emplace(ownership.epoch, ownership.start_time);
     EXPECT_FALSE(IsTranslating(shard) &&
-                 get_successor_start(ownership.epoch) < now_ - settings_.lease)
+                 get_successor_start(ownership.epoch) < now_ - GetContext(shard).settings.lease)
         << "shard " << shard << " translates after the end of its lease";
     for (const KeySetState::Insertion& insertion : GetState(shard).TakeCommittedInsertions()) {
       EXPECT_LE(insertion.time, get_successor_start(insertion.epoch))

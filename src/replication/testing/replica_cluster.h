@@ -42,6 +42,7 @@ class ReplicaCluster {
     // Its requests apply, but time out, and its watch stops.
     bool loses_store_replies = false;
     bool has_stopped_watch = false;
+    std::optional<Duration> lease;     // The setting of its next process.
     std::set<int> unreachable_shards;  // What it sends to them is lost, and the links go down.
   };
 
@@ -60,7 +61,7 @@ class ReplicaCluster {
 
   void CrashShard(int shard);
   // Starts a new incarnation.
-  void StartShard(int shard);
+  void StartShard(int shard, const std::string& machine_id = "original");
   Faults& GetFaults(int shard) { return faults_.at(shard); }
   void SetMessageFilter(MessageFilter filter) { filter_ = std::move(filter); }
   void SetIntent(int shard, store::Membership membership, bool is_evacuating = false);
@@ -96,6 +97,7 @@ class ReplicaCluster {
  private:
   class Process;
 
+  Settings GetSettings(int shard) const;
   bool IsActive(int shard) const;
   void Step();
   void UpdateLinks();
