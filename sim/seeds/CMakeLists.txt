@@ -4,3 +4,4 @@ target_link_libraries(shardnat-sim PRIVATE shardnat::os shardnat::seeds CLI11::C
 add_test(NAME simulator_seeds COMMAND shardnat-sim --count 400)
 add_test(NAME simulator_address_seeds COMMAND shardnat-sim --seed 1000000000 --count 200)
 add_test(NAME simulator_restart_seeds COMMAND shardnat-sim --seed 2000000000 --count 200)
+add_test(NAME simulator_lease_seeds COMMAND shardnat-sim --seed 4000000000 --count 200)

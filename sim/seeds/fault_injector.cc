@@ -274,7 +274,8 @@ std::optional<Fault> FaultInjector::ReplaceFailedStore() {
 
   const Selector store_traffic{{kAllShards}, {kStore}, /*both_ways=*/true};
   network_.DropMessages(store_traffic);
-  simulation_.RunFor(DrawDuration(random_, 0s, 2 * plan_.options.shard.replication.lease));
+  simulation_.RunFor(
+      DrawDuration(random_, 0s, 2 * plan_.options.shard.replication.GetConfirmationTimeout()));
 
   network_.RemoveAllRules();
   const Network::RuleId outage = network_.DropMessages(store_traffic);

@@ -86,8 +86,9 @@ void CheckFailureAfterStoreCut(Simulation& simulation, RandomOperator& random_op
     if (Node::Shard(index) == connected_shard || DrawBool(random, 0.4)) continue;
     CutLink(simulation, random, Node::Shard(index), kStore);
   }
-  const Duration lease = simulation.cluster().options().shard.replication.lease;
-  simulation.RunFor(DrawDuration(random, 0s, DrawElement<Duration>(random, {0s, 2 * lease})));
+  const Duration timeout =
+      simulation.cluster().options().shard.replication.GetConfirmationTimeout();
+  simulation.RunFor(DrawDuration(random, 0s, DrawElement<Duration>(random, {0s, 2 * timeout})));
   if (!simulation.WaitUntilHealthy(kMaxStall)) {
     return simulation.ReportViolation("liveness: expected a cut from the store to harm no slice");
   }
@@ -99,7 +100,7 @@ void CheckFailureAfterStoreCut(Simulation& simulation, RandomOperator& random_op
     simulation.cluster().PauseNode(failed_shard);
   }
   const bool has_recovered = simulation.WaitUntilHealthy(kMaxStall);
-  simulation.RunFor(lease);
+  simulation.RunFor(timeout);
   if (!has_recovered || !simulation.WaitUntilHealthy(kMaxStall)) {
     simulation.ReportViolation(fmt::format(
         "P1: the cluster did not recover from the failure of {} during a cut from the store",
@@ -132,7 +133,8 @@ void CheckOwnersSettleUnderCutLinks(Simulation& simulation) {
   // Longer than the slowest takeover, and than the slowest cycle of a takeover and a failback.
   const replication::Settings& settings = cluster.options().shard.replication;
   const Duration period =
-      std::max(settings.max_hold_down + settings.lease, kMaxStall) + settings.relay_period;
+      std::max(settings.max_hold_down + settings.GetConfirmationTimeout(), kMaxStall) +
+      settings.relay_period;
   TakeoverMonitor monitor(simulation, period);
   monitor.RunUntilSettled(period);
   const store::ClusterStatePointer settled_state = simulation.store().state();

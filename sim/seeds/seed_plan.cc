@@ -46,6 +46,14 @@ void DrawFastPathOptions(Random& random, SeedPlan& plan) {
   if (!plan.has_single_faults && DrawBool(random, 0.2)) options.kernel_queue_length = 8;
 }
 
+// It outlasts the quarantine. Only a return ends the longer one, so no port may be withheld for it.
+void DrawLongLease(Random& random, SeedPlan& plan) {
+  replication::Settings& failover = plan.options.shard.replication;
+  failover.confirmation_timeout = failover.lease;
+  failover.lease = plan.changes_addresses || DrawBool(random, 0.3) ? 4 * failover.lease : 1h;
+  plan.has_long_lease = true;
+}
+
 }  // namespace
 
 SeedPlan DrawSeedPlan(uint64_t seed) {
@@ -69,6 +77,7 @@ SeedPlan DrawSeedPlan(uint64_t seed) {
   plan.loses_hosts = seed % 3 != 0;
   plan.has_restarts = seed >= 2 * kFirstAddressSeed;
   plan.changes_addresses = seed / kFirstAddressSeed % 2 == 1;
+  if (seed >= 4 * kFirstAddressSeed) DrawLongLease(random, plan);
   return plan;
 }
 
@@ -77,12 +86,13 @@ std::string ToString(const SeedPlan& plan) {
   const nat::Settings& nat = options.shard.slice.nat;
   return fmt::format(
       "{} {} faults; {} shards with {} workers and {} slices; {} routers; {} ports "
-      "per address; session cap {}; TCP timeout {}; clock drift {}",
+      "per address; session cap {}; TCP timeout {}; lease {}; clock drift {}",
       plan.fault_count, plan.has_single_faults ? "single" : "overlapping", options.shard_count,
       options.shard_worker_count, options.slices_per_shard, options.router_count,
       nat.last_port - nat.first_port + 1,
       plan.session_cap ? std::to_string(*plan.session_cap) : "none",
-      FormatDuration(nat.timeouts.tcp_established), options.max_clock_drift);
+      FormatDuration(nat.timeouts.tcp_established), FormatDuration(options.shard.replication.lease),
+      options.max_clock_drift);
 }
 
 }  // namespace shardnat::sim

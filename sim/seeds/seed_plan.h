@@ -10,7 +10,8 @@ inline constexpr TenantId kCappedTenant{1};
 inline constexpr TenantId kUnlimitedTenant{2};
 
 // The seeds from this one on also add, allocate, release and drain addresses. Those from twice
-// this number on restart processes instead, and those from three times it do both.
+// this number on restart processes instead, and those from three times it do both. From four
+// times it on, the last two kinds repeat with a long lease.
 inline constexpr uint64_t kFirstAddressSeed = 1'000'000'000;
 
 // The part of a seed's run that is drawn before it starts.
@@ -21,8 +22,9 @@ struct SeedPlan {
   bool has_single_faults = false;
   // Whether a crash may destroy the last replica of a slice.
   bool allows_double_loss = false;
-  bool has_restarts = false;      // Of shards' processes, which keep their tables.
-  bool loses_hosts = false;       // With their tables. Otherwise a failed host is only isolated.
+  bool has_restarts = false;  // Of shards' processes, which keep their tables.
+  bool loses_hosts = false;   // With their tables. Otherwise a failed host is only isolated.
+  bool has_long_lease = false;
   bool has_small_tables = false;  // The fast path's, so that flows are refused for them.
   // Few enough ports to force their reuse, so that any new flow may be refused.
   bool has_scarce_ports = false;

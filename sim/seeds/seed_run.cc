@@ -284,6 +284,28 @@ class SeedRun {
     const uint64_t choice = random_.DrawBelow(4);
     if (choice == 0) CheckFailureAfterStoreCut(simulation_, operator_);
     if (choice == 1) CheckOwnersSettleUnderCutLinks(simulation_);
+    if (choice >= 2 && plan_.has_long_lease) CheckFlowsOutliveStoreAndShard();
+  }
+
+  // For most of the lease, or for several idle timeouts.
+  void CheckFlowsOutliveStoreAndShard() {
+    workload_.Stop();
+    simulation_.network().baseline().loss_probability = 0;
+    if (!simulation_.WaitForFailback(kRecoveryTimeout)) return;
+    simulation_.RunFor(kMaxOutage);
+    AuditFlows(Side::kServer);
+    AuditFlows(Side::kVm);
+    // Until a checkpoint cancels a session's announced expiry, only its owner translates it.
+    simulation_.RunFor(300ms);
+    ++simulation_.counters()["long_outages"];
+    simulation_.network().DropMessages({{kAllShards}, {kStore}, /*both_ways=*/true});
+    simulation_.cluster().CrashNode(
+        Node::Shard(DrawInteger(random_, 0, simulation_.cluster().GetShardCount() - 1)));
+    const Duration duration = std::min<Duration>(plan_.options.shard.replication.lease / 2, 8s);
+    for (const Time end = simulation_.now() + duration; simulation_.now() < end && IsPassing();) {
+      AuditFlows(DrawElement(random_, {Side::kVm, Side::kServer}));
+      simulation_.RunFor(300ms);
+    }
   }
 
   bool HadDoubleLoss() { return simulation_.counters()["double_losses"] > 0; }
@@ -365,6 +387,7 @@ CounterMap SelectRarePaths(const CounterMap& counters, uint64_t first_seed) {
   if (first_seed >= 2 * kFirstAddressSeed) {
     names = {"shard.takeover", "shard.resumption", "sim.restarted_processes", "sim.port_reuses"};
   }
+  if (first_seed >= 4 * kFirstAddressSeed) names.emplace_back("sim.long_outages");
   CounterMap rare_paths;
   for (const std::string& name : names) {
     rare_paths[name] = counters.contains(name) ? counters.at(name) : 0;

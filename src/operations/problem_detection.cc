@@ -378,6 +378,31 @@ void DetectClosedSlices(const ClusterStatus& status, Problems& problems) {
   problems.back().makes_unhealthy = false;  // The slices are routed and protected.
 }
 
+void DetectUnreturnedLeases(const ClusterStatus& status, Problems& problems) {
+  NodeNames holders;
+  uint64_t port_count = 0;
+  double remaining_seconds = 0;
+  const auto is_waiting = [](const SliceStatus& slice) {
+    return slice.report.contains("lease_holders") && !slice.report.at("lease_holders").empty() &&
+           (slice.closed_seconds > 0 || slice.report.value("retained_port_count", 0) > 0);
+  };
+  for (const SliceStatus& slice : status.slices) {
+    if (!is_waiting(slice)) continue;
+    port_count += slice.report.value("retained_port_count", uint64_t{0});
+    for (const nlohmann::json& holder : slice.report.at("lease_holders")) {
+      holders.insert(holder.value("shard", ""));
+      remaining_seconds = std::max(remaining_seconds, holder.value("remaining_seconds", 0.0));
+    }
+  }
+  AddSliceProblem(
+      status, kInfo, "lease_not_returned", is_waiting,
+      fmt::format(
+          "{} may still translate for {:.0f} s. Until then, or until it runs on its machine "
+          "again, {} of finished flows and any drain or reopening must wait",
+          FormatNodeNames(holders), remaining_seconds, FormatCount(port_count, "port")),
+      problems);
+}
+
 void DetectPortShortage(const ClusterStatus& status, Problems& problems) {
   const auto is_open = [&](const SliceStatus& slice) { return IsOpenAndActive(status, slice); };
   const auto may_admit = [&](const SliceStatus& slice) {
@@ -463,6 +488,7 @@ void DetectSliceProblems(const ClusterStatus& status, Problems& problems) {
                     problems);
   }
   DetectClosedSlices(status, problems);
+  DetectUnreturnedLeases(status, problems);
   DetectPortShortage(status, problems);
   DetectSharedDomains(status, problems);
   DetectPendingFailbacks(status, problems);
