@@ -1,14 +1,11 @@
 #include "shard/first_packet_queue.h"
 
+#include <algorithm>
+
 #include "base/check.h"
+#include "base/prefetch.h"
 
 namespace shardnat::shard {
-namespace {
-
-// A larger buffer is freed after its use, so that idle nodes keep little memory.
-constexpr size_t kMaxRetainedByteCount = 256;
-
-}  // namespace
 
 void FirstPacketQueue::PushPacket(TenantId tenant, Time arrival_time, Bytes datagram) {
   if (free_nodes_.empty()) free_nodes_.push_back(&nodes_.emplace_back());
@@ -16,10 +13,16 @@ void FirstPacketQueue::PushPacket(TenantId tenant, Time arrival_time, Bytes data
   free_nodes_.pop_back();
   node.tenant = tenant;
   node.arrival_time = arrival_time;
-  node.datagram.assign(datagram.begin(), datagram.end());
+  node.datagram.resize(datagram.size());  // assign() would copy byte by byte.
+  std::ranges::copy(datagram, node.datagram.data());
   node.next = nullptr;
   byte_count_ += datagram.size();
-  arrival_times_.AddPacket({.arrival_time = arrival_time});
+  // Several CPUs fill the fast path's queue, so a few packets are out of order.
+  for (auto ticket = tickets_.rbegin(); ticket != tickets_.rend() && ticket->min_time > arrival_time;
+       ++ticket) {
+    ticket->min_time = arrival_time;
+  }
+  node.ticket = &tickets_.emplace_back(Ticket{arrival_time});
   if (Node* previous = std::exchange(newest_nodes_[tenant], &node)) {
     previous->next = &node;
   } else {
@@ -32,12 +35,14 @@ const FirstPacketQueue::Packet& FirstPacketQueue::TakePacket() {
   Node& node = *turns_.front();
   turns_.pop_front();
   if (node.next != nullptr) {
+    PrefetchRange(node.next, sizeof(Node));
     turns_.push_back(node.next);
   } else {
     newest_nodes_.erase(node.tenant);
   }
   byte_count_ -= node.datagram.size();
-  arrival_times_.RemovePacket({.arrival_time = node.arrival_time});
+  node.ticket->is_taken = true;
+  while (!tickets_.empty() && tickets_.front().is_taken) tickets_.pop_front();
   taken_nodes_.push_back(&node);
   return node;
 }
@@ -50,7 +55,7 @@ void FirstPacketQueue::RepeatTurn() {
 
 void FirstPacketQueue::ReleasePackets() {
   for (Node* node : taken_nodes_) {
-    if (node->datagram.capacity() > kMaxRetainedByteCount) node->datagram = std::vector<uint8_t>();
+    node->datagram.clear();  // It frees a large buffer.
     free_nodes_.push_back(node);
   }
   taken_nodes_.clear();

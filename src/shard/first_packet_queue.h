@@ -4,10 +4,10 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/container/inlined_vector.h"
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "base/time.h"
-#include "slice/arrival_times.h"
 
 namespace shardnat::shard {
 
@@ -19,15 +19,16 @@ class FirstPacketQueue {
   struct Packet {
     TenantId tenant{};
     Time arrival_time;
-    std::vector<uint8_t> datagram;
+    absl::InlinedVector<uint8_t, 144> datagram;  // A SYN or a typical DNS query is inline.
   };
 
   void PushPacket(TenantId tenant, Time arrival_time, Bytes datagram);
 
   bool IsEmpty() const { return turns_.empty(); }
   size_t GetByteCount() const { return byte_count_; }
-  // kNever if it is empty.
-  Time GetEarliestArrival() const { return arrival_times_.GetEarliestTime(); }
+  // No packet has arrived earlier. It is exact if the packets are pushed in their order of arrival,
+  // and kNever if the queue is empty.
+  Time GetEarliestArrival() const { return tickets_.empty() ? kNever : tickets_.front().min_time; }
 
   // Removes the oldest packet of the tenant whose turn it is. The queue must not be empty. The
   // result is valid until ReleasePackets().
@@ -37,8 +38,14 @@ class FirstPacketQueue {
   void ReleasePackets();
 
  private:
+  // One for each packet since the oldest that is not taken, in the order of the pushes.
+  struct Ticket {
+    Time min_time;  // The earliest arrival of this packet and all that follow.
+    bool is_taken = false;
+  };
   struct Node : Packet {
     Node* next = nullptr;  // Of its tenant.
+    Ticket* ticket = nullptr;
   };
 
   std::deque<Node> nodes_;
@@ -46,7 +53,7 @@ class FirstPacketQueue {
   std::vector<Node*> taken_nodes_;
   std::deque<Node*> turns_;                            // The oldest packet of each tenant.
   absl::flat_hash_map<TenantId, Node*> newest_nodes_;  // Of the tenants in `turns_`.
-  slice::ArrivalTimes arrival_times_;
+  std::deque<Ticket> tickets_;
   size_t byte_count_ = 0;
 };
 
