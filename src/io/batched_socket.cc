@@ -24,33 +24,54 @@ void BatchedSocket::WriteMessage(const Address& destination, Bytes header, Bytes
 
 void BatchedSocket::FlushMessages() {
   if (messages_.empty()) return;
-  std::array<iovec, kBatchSize> vectors;
-  std::array<mmsghdr, kBatchSize> headers;
-  MutableBytes remaining = bytes_;
+  std::array<Bytes, kBatchSize> all_bodies;
+  Bytes remaining = bytes_;
   for (size_t index = 0; index < messages_.size(); ++index) {
-    Message& message = messages_[index];
-    vectors[index] = {remaining.data(), message.size};
-    headers[index] = {{.msg_name = &message.destination,
-                       .msg_namelen = sizeof(message.destination),
-                       .msg_iov = &vectors[index],
-                       .msg_iovlen = 1}};
-    remaining = remaining.subspan(message.size);
+    all_bodies[index] = remaining.first(messages_[index].size);
+    remaining = remaining.subspan(messages_[index].size);
   }
   const size_t stale_count =
       std::ranges::upper_bound(messages_, os::ReadClock() - max_age_, {}, &Message::write_time) -
       messages_.begin();
   stale_count_ += stale_count;
-  for (size_t index = stale_count; index < messages_.size();) {
-    const int sent_count = sendmmsg(socket_.Get(), &headers[index], messages_.size() - index, 0);
-    drop_count_ += sent_count <= 0;
-    index += std::max(sent_count, 1);
-  }
+  const auto messages = std::span(messages_).subspan(stale_count);
+  const auto bodies = std::span(all_bodies).subspan(stale_count, messages.size());
+  if (!TrySendThroughXdp(messages, bodies)) SendThroughSocket(messages, bodies);
   bytes_.clear();
   messages_.clear();
 }
 
+bool BatchedSocket::TrySendThroughXdp(std::span<const Message> messages,
+                                      std::span<const Bytes> bodies) {
+  if (xdp_sender_ == nullptr || messages.empty()) return false;
+  const int interface_index = messages.front().destination.link.sll_ifindex;
+  const auto has_same_interface = [&](const Message& message) {
+    return message.destination.link.sll_ifindex == interface_index;
+  };
+  return std::ranges::all_of(messages, has_same_interface) &&
+         xdp_sender_->TrySendFrames(interface_index, bodies);
+}
+
+void BatchedSocket::SendThroughSocket(std::span<Message> messages, std::span<const Bytes> bodies) {
+  std::array<iovec, kBatchSize> vectors;
+  std::array<mmsghdr, kBatchSize> headers;
+  for (size_t index = 0; index < messages.size(); ++index) {
+    vectors[index] = {const_cast<uint8_t*>(bodies[index].data()), bodies[index].size()};
+    headers[index] = {{.msg_name = &messages[index].destination,
+                       .msg_namelen = sizeof(Address),
+                       .msg_iov = &vectors[index],
+                       .msg_iovlen = 1}};
+  }
+  for (size_t index = 0; index < messages.size();) {
+    const int sent_count = sendmmsg(socket_.Get(), &headers[index], messages.size() - index, 0);
+    drop_count_ += sent_count <= 0;
+    index += std::max(sent_count, 1);
+  }
+}
+
 void BatchedSocket::AddDropCounters(CounterMap& total) const {
-  total["uplink_send_error"] += drop_count_;
+  total["uplink_send_error"] +=
+      drop_count_ + (xdp_sender_ != nullptr ? xdp_sender_->drop_count() : 0);
   total["stale_packet"] += stale_count_;
 }
 

@@ -15,16 +15,16 @@ namespace ipv4 = packet::ipv4;
 constexpr size_t kUdpHeadersSize = ipv4::kMinHeaderSize + packet::udp::kHeaderSize;
 constexpr size_t kVlanTagSize = 4;
 
-bool IsCloseAck(Bytes datagram) {
-  const auto header = tunnel::ReadHeader<tunnel::AttachedHeader>(datagram);
-  return header && header->hop.type == tunnel::Type::kShardMessage &&
-         header->stamp.message_type == tunnel::MessageType::kCloseAcks;
+bool IsMessageToHost(Bytes datagram) {
+  const auto header = tunnel::ReadHeader<tunnel::HopHeader>(datagram);
+  return header && header->type == tunnel::Type::kShardMessage;
 }
 
 }  // namespace
 
 absl::StatusOr<DirectOutput> DirectOutput::Open(const bpf::NextHopTable& next_hops, Endpoint source,
-                                                int buffer_bytes, Duration max_packet_age) {
+                                                int worker_index, int buffer_bytes,
+                                                Duration max_packet_age) {
   ASSIGN_OR_RETURN(io::RawIpSocket routed_socket,
                    io::RawIpSocket::Open(buffer_bytes, max_packet_age));
   // Protocol 0 receives nothing.
@@ -34,8 +34,17 @@ absl::StatusOr<DirectOutput> DirectOutput::Open(const bpf::NextHopTable& next_ho
   RETURN_IF_ERROR(os::CheckSystemCall(
       setsockopt(descriptor.Get(), SOL_SOCKET, SO_SNDBUFFORCE, &buffer_bytes, sizeof(buffer_bytes)),
       "cannot set the packet socket's buffer to {} bytes", buffer_bytes));
-  return DirectOutput(next_hops, source, std::move(routed_socket),
-                      io::BatchedSocket(std::move(descriptor), max_packet_age));
+  auto xdp_sender = std::make_unique<io::XdpSender>(/*queue_index=*/worker_index);
+  io::BatchedSocket frame_socket(std::move(descriptor), max_packet_age, xdp_sender.get());
+  return DirectOutput(next_hops, source, std::move(routed_socket), std::move(xdp_sender),
+                      std::move(frame_socket));
+}
+
+absl::Status DirectOutput::RefreshXdpSocket(Time now) {
+  const auto next_hops = table_.GetSnapshot();
+  const auto entry = next_hops->entries.find(bpf::kInternetDestination);
+  if (entry == next_hops->entries.end()) return absl::OkStatus();
+  return xdp_sender_->Refresh(now, entry->second.interface_index);
 }
 
 const bpf::NextHop* DirectOutput::FindNextHop(Ipv4Address destination) const {
@@ -46,19 +55,21 @@ const bpf::NextHop* DirectOutput::FindNextHop(Ipv4Address destination) const {
 void DirectOutput::WritePacket(Bytes packet) {
   // A packet from the shard's own address is a delivery that the program could not send.
   const bool is_delivery = ipv4::GetSourceAddress(packet) == source_.address;
-  const bpf::NextHop* next_hop = is_delivery ? nullptr : FindNextHop(bpf::kInternetDestination);
-  if (next_hop == nullptr) return routed_socket_.WritePacket(packet);
-  WriteFrame(*next_hop, {}, packet);
+  if (is_delivery || internet_hop_ == nullptr) return routed_socket_.WritePacket(packet);
+  WriteFrame(*internet_hop_, {}, packet);
 }
 
 bool DirectOutput::TryWriteTrain(const DatagramTrain& train) {
-  const Bytes datagram = train.bytes;
-  if (datagram.size() > train.segment_size || !IsCloseAck(datagram)) return false;
+  if (!tunnel::IsTunnelDatagram(train.bytes) || !IsMessageToHost(train.bytes)) return false;
   const bpf::NextHop* next_hop = FindNextHop(train.destination.address);
   if (next_hop == nullptr) return false;
-  std::array<uint8_t, kUdpHeadersSize> headers;
-  packet::WriteUdpHeaders(headers.data(), source_, train.destination, datagram.size());
-  WriteFrame(*next_hop, headers, datagram);
+  for (Bytes rest = train.bytes; !rest.empty();) {
+    const Bytes datagram = rest.first(std::min<size_t>(train.segment_size, rest.size()));
+    rest = rest.subspan(datagram.size());
+    std::array<uint8_t, kUdpHeadersSize> headers;
+    packet::WriteUdpHeaders(headers.data(), source_, train.destination, datagram.size());
+    WriteFrame(*next_hop, headers, datagram);
+  }
   return true;
 }
 
@@ -81,7 +92,9 @@ void DirectOutput::WriteFrame(const bpf::NextHop& next_hop, Bytes header, Bytes 
 void DirectOutput::FlushPackets() {
   routed_socket_.FlushPackets();
   frame_socket_.FlushMessages();
-  if (next_hops_->is_outdated) next_hops_ = table_.GetSnapshot();
+  if (!next_hops_->is_outdated) return;
+  next_hops_ = table_.GetSnapshot();
+  internet_hop_ = FindNextHop(bpf::kInternetDestination);
 }
 
 void DirectOutput::AddDropCounters(CounterMap& total) const {

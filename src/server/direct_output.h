@@ -6,14 +6,15 @@
 
 namespace shardnat::server {
 
-// What a shard's worker sends for each connection: its packets to the internet, and the ack of its
-// close notice. They leave as Ethernet frames to the XDP program's next hops, which spares the
-// kernel a route lookup for each. Without a next hop they pass the kernel's routes.
+// A shard worker's packets to the internet, and its messages to hosts. They leave as Ethernet
+// frames to the XDP program's next hops, which spares the kernel a route lookup for each. Without a
+// next hop they pass the kernel's routes.
 class DirectOutput final : public PacketSink {
  public:
   // `next_hops` must outlive the object. `source` is the worker's primary socket.
   static absl::StatusOr<DirectOutput> Open(const bpf::NextHopTable& next_hops, Endpoint source,
-                                           int buffer_bytes, Duration max_packet_age);
+                                           int worker_index, int buffer_bytes,
+                                           Duration max_packet_age);
 
   void WritePacket(Bytes packet) override;
   // Returns false if the caller must send `train`.
@@ -21,13 +22,16 @@ class DirectOutput final : public PacketSink {
   // It also adopts changed next hops.
   void FlushPackets();
   void AddDropCounters(CounterMap& total) const;
+  // For the thread that refreshes the next hops, after it has done so. An error only costs speed.
+  absl::Status RefreshXdpSocket(Time now);
 
  private:
   DirectOutput(const bpf::NextHopTable& table, Endpoint source, io::RawIpSocket routed_socket,
-               io::BatchedSocket frame_socket)
+               std::unique_ptr<io::XdpSender> xdp_sender, io::BatchedSocket frame_socket)
       : table_(table),
         source_(source),
         routed_socket_(std::move(routed_socket)),
+        xdp_sender_(std::move(xdp_sender)),
         frame_socket_(std::move(frame_socket)) {}
 
   const bpf::NextHop* FindNextHop(Ipv4Address destination) const;
@@ -37,8 +41,10 @@ class DirectOutput final : public PacketSink {
   const bpf::NextHopTable& table_;
   Endpoint source_;
   io::RawIpSocket routed_socket_;
+  std::unique_ptr<io::XdpSender> xdp_sender_;  // On the interface to the internet.
   io::BatchedSocket frame_socket_;
   std::shared_ptr<const bpf::NextHopTable::Snapshot> next_hops_ = table_.GetSnapshot();
+  const bpf::NextHop* internet_hop_ = FindNextHop(bpf::kInternetDestination);
 };
 
 }  // namespace shardnat::server

@@ -30,9 +30,9 @@ absl::StatusOr<std::unique_ptr<ShardFastPath>> ShardFastPath::Load(
   RETURN_IF_ERROR(path->LoadProgram(config, pin_directory));
   for (int index = 0; index < config.core.worker_count; ++index) {
     const Endpoint source = GetWorkerEndpoint(config.node.listen, index, SocketIndex::kPrimary);
-    ASSIGN_OR_RETURN(DirectOutput uplink,
-                     DirectOutput::Open(*path->next_hops_, source, config.node.socket_buffer_bytes,
-                                        config.core.link.max_packet_age));
+    ASSIGN_OR_RETURN(DirectOutput uplink, DirectOutput::Open(*path->next_hops_, source, index,
+                                                             config.node.socket_buffer_bytes,
+                                                             config.core.link.max_packet_age));
     path->uplinks_.push_back(std::move(uplink));
   }
   return path;
@@ -73,6 +73,7 @@ absl::Status ShardFastPath::Start(Incarnation incarnation) {
 absl::Status ShardFastPath::RefreshNextHops() {
   absl::Status status = uplink_filter_.Refresh();
   status.Update(next_hops_->Refresh());
+  for (DirectOutput& uplink : uplinks_) uplink.RefreshXdpSocket(os::ReadClock()).IgnoreError();
   return status;
 }
 
