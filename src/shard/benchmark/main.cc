@@ -1,5 +1,5 @@
 // The user-space time of a connection on two workers that are each other's buddy. They run on one
-// thread and a simulated clock. `scripts/bench workers` adds the kernel's time and the flow log.
+// thread and a simulated clock. `scripts/bench workers` adds the kernel's time.
 
 #include <benchmark/benchmark.h>
 
@@ -8,6 +8,8 @@
 #include <map>
 
 #include "base/concatenate.h"
+#include "flowlog/event_queue.h"
+#include "flowlog/record_codec.h"
 #include "packet/testing/packet_builder.h"
 #include "shard/shard_worker.h"
 #include "store/testing/test_store.h"
@@ -24,6 +26,7 @@ constexpr uint32_t kVmCount = 40'000;
 constexpr uint32_t kVmsPerHost = 20;
 constexpr uint32_t kTenantCount = 340;
 constexpr uint32_t kServerCount = 4096;
+constexpr size_t kFlowEventCapacity = 1 << 18;
 constexpr Duration kIterationInterval = 250us;
 constexpr Duration kConnectionLifetime = 2s;
 constexpr Duration kNoticeBatchInterval = 134ms;  // As on a host.
@@ -90,7 +93,7 @@ class WorkerPair {
                                               pair.random_, arena)),
           worker({.id = registration.id, .slice_addresses = kSliceAddresses, .cluster_keys = kKeys},
                  registration.incarnation, /*worker_index=*/0, pair.random_.Fork(),
-                 {*this, *this, *this, {tables, this}}) {}
+                 {*this, *this, *this, {tables, this}, &flow_events}) {}
 
     void RunIteration(Time now) {
       for (const auto& [id, result] : std::exchange(store_results, {})) {
@@ -122,6 +125,7 @@ class WorkerPair {
       while (worker.ReadFirstPackets(now, InputState::kDrained, read_first_packets)) {
       }
       worker.Poll(now, InputState::kDrained);
+      flow_events.PopEntries(flow_events.PeekEntries(kFlowEventCapacity));
     }
 
     void Send(std::span<const DatagramTrain> trains) override {
@@ -146,6 +150,8 @@ class WorkerPair {
     const Endpoint endpoint;
     nat::Arena arena;
     const fastpath::TableSet tables;
+    flowlog::ClockConverter clock;
+    flowlog::EventQueue flow_events{kFlowEventCapacity, flowlog::kRecordSize, clock};
     ShardWorker worker;
     store::Revision revision = 0;
     uint64_t request_count = 0;
