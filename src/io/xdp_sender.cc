@@ -66,7 +66,7 @@ class XdpSender::Socket {
     for (const Bytes frame : frames) {
       const uint32_t index = free_buffers_.back();
       free_buffers_.pop_back();
-      std::ranges::copy(frame, buffers_[index].data());
+      std::copy(frame.begin(), frame.end(), buffers_[index].data());
       *xsk_ring_prod__tx_desc(&transmit_ring_, position++) = {uint64_t{index} * kBufferSize,
                                                               static_cast<uint32_t>(frame.size())};
     }

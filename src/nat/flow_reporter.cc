@@ -26,21 +26,28 @@ void FlowReporter::ReportEvent(Time now, FlowEvent::Kind kind, const Session& se
   const FlowEvent event{
       kind,     is_owner,  lifetimes_.GetAge(now, session), session.GetFlow(), session.vm,
       endpoint, end_reason};
-  ReportCommittedDeletions(now);
-  // The owner has either revoked that Delete, or committed it before it reused the endpoint.
-  if (const auto number = deletion_numbers_.find(endpoint); number != deletion_numbers_.end()) {
-    DeferredDeletion& previous = deletions_[number->second - first_deletion_number_];
-    deletion_numbers_.erase(number);
-    previous.is_settled = true;
-    const bool is_revoked = kind == FlowEvent::Kind::kActive && previous.event.flow == event.flow;
-    if (!is_revoked) ReportDeletion(now, previous);
-  }
+  if (!deletions_.empty()) SettleDeletions(now, event);
   if (kind != FlowEvent::Kind::kDeleted || is_owner || applied_position_ == 0) {
     return sink_->ReportFlowEvent(now, event);
   }
   ShrinkIfSparse(deletion_numbers_);
   deletion_numbers_.emplace(endpoint, first_deletion_number_ + deletions_.size());
   deletions_.push_back({event, now, applied_position_});
+}
+
+void FlowReporter::SettleDeletions(Time now, const FlowEvent& next_event) {
+  ReportCommittedDeletions(now);
+  // The start of a session has settled the previous Delete of its endpoint.
+  if (next_event.kind == FlowEvent::Kind::kDeleted) return;
+  const auto number = deletion_numbers_.find(next_event.public_endpoint);
+  if (number == deletion_numbers_.end()) return;
+  // The owner has either revoked that Delete, or committed it before it reused the endpoint.
+  DeferredDeletion& previous = deletions_[number->second - first_deletion_number_];
+  deletion_numbers_.erase(number);
+  previous.is_settled = true;
+  const bool is_revoked =
+      next_event.kind == FlowEvent::Kind::kActive && previous.event.flow == next_event.flow;
+  if (!is_revoked) ReportDeletion(now, previous);
 }
 
 void FlowReporter::CommitAppliedRecords(uint64_t position) {

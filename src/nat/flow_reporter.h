@@ -41,6 +41,8 @@ class FlowReporter {
     bool is_settled = false;  // It has been reported or revoked.
   };
 
+  // Reports or discards the deletions that must not follow `next_event`.
+  void SettleDeletions(Time now, const FlowEvent& next_event);
   void ReportDeletion(Time now, DeferredDeletion deletion);
   void ReportCommittedDeletions(Time now);
   void ReportActiveSessions(Time now, bool is_owner);

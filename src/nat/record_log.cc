@@ -1,6 +1,7 @@
 #include "nat/record_log.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/check.h"
 #include "base/status.h"
@@ -48,7 +49,7 @@ void RecordLog::AppendTo(Chain& chain, Time time, Bytes bytes) {
   const int64_t time_ns = time.time_since_epoch().count();
   StoreUnaligned(output, SavedRecordHeader{time_ns, static_cast<uint32_t>(bytes.size()),
                                            ComputeRecordChecksum(chain.state / 2, time_ns, bytes)});
-  std::ranges::copy(bytes, output + sizeof(SavedRecordHeader));
+  std::memcpy(output + sizeof(SavedRecordHeader), bytes.data(), bytes.size());
   chain.used_size += size;
   chain.state += 2;
 }

@@ -75,14 +75,14 @@ bool DirectOutput::TryWriteTrain(const DatagramTrain& train) {
 
 void DirectOutput::WriteFrame(const bpf::NextHop& next_hop, Bytes header, Bytes body) {
   std::array<uint8_t, ETH_HLEN + kVlanTagSize + kUdpHeadersSize> buffer;
-  uint8_t* end = std::ranges::copy(next_hop.destination_mac, buffer.data()).out;
-  end = std::ranges::copy(next_hop.source_mac, end).out;
+  StoreUnaligned(buffer.data(), std::array{next_hop.destination_mac, next_hop.source_mac});
+  uint8_t* end = &buffer[size_t{2} * ETH_ALEN];
   if (next_hop.vlan_id != 0) {
     Store32(end, uint32_t{ETH_P_8021Q} << 16 | next_hop.vlan_id);
     end += kVlanTagSize;
   }
   Store16(end, ETH_P_IP);
-  end = std::ranges::copy(header, end + sizeof(uint16_t)).out;
+  end = std::copy(header.begin(), header.end(), end + sizeof(uint16_t));
   const sockaddr_ll address{.sll_family = AF_PACKET,
                             .sll_protocol = htons(next_hop.vlan_id != 0 ? ETH_P_8021Q : ETH_P_IP),
                             .sll_ifindex = static_cast<int>(next_hop.interface_index)};

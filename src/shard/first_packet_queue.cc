@@ -14,12 +14,12 @@ void FirstPacketQueue::PushPacket(TenantId tenant, Time arrival_time, Bytes data
   node.tenant = tenant;
   node.arrival_time = arrival_time;
   node.datagram.resize(datagram.size());  // assign() would copy byte by byte.
-  std::ranges::copy(datagram, node.datagram.data());
+  std::copy(datagram.begin(), datagram.end(), node.datagram.data());
   node.next = nullptr;
   byte_count_ += datagram.size();
   // Several CPUs fill the fast path's queue, so a few packets are out of order.
-  for (auto ticket = tickets_.rbegin(); ticket != tickets_.rend() && ticket->min_time > arrival_time;
-       ++ticket) {
+  for (auto ticket = tickets_.rbegin();
+       ticket != tickets_.rend() && ticket->min_time > arrival_time; ++ticket) {
     ticket->min_time = arrival_time;
   }
   node.ticket = &tickets_.emplace_back(Ticket{arrival_time});

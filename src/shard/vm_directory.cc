@@ -76,24 +76,40 @@ void VmDirectory::HandleRecordChange(VmId vm, const store::VmRecord* record) {
     const VmLocation& location = newer->second;
     detaches_.RecordAttachment(vm, location.attachment.tenant, location.inside_address);
   } else if (record == nullptr || record->is_detached) {
-    entries_.erase(vm);
+    EraseEntry(vm);
   }
   handle_change_(vm);
 }
 
+VmDirectory::Entry* VmDirectory::SearchEntry(VmId vm) const {
+  const auto entry = entries_.find(vm);
+  last_vm_ = vm;
+  return last_entry_ = entry != entries_.end() ? &entry->second : nullptr;
+}
+
+VmDirectory::Entry& VmDirectory::FindOrAddEntry(VmId vm) const {
+  if (FindEntry(vm) == nullptr) last_entry_ = &entries_[vm];
+  return *last_entry_;
+}
+
+void VmDirectory::EraseEntry(VmId vm) {
+  entries_.erase(vm);
+  last_entry_ = nullptr;
+}
+
 void VmDirectory::InvalidateLocation(VmId vm) {
-  if (const auto entry = entries_.find(vm); entry != entries_.end()) entry->second.location.reset();
+  if (Entry* entry = FindEntry(vm)) entry->location.reset();
 }
 
 const VmDirectory::HostClock* VmDirectory::FindClock(VmId vm) const {
-  const auto entry = entries_.find(vm);
-  return entry != entries_.end() && entry->second.clock ? &*entry->second.clock : nullptr;
+  const Entry* entry = FindEntry(vm);
+  return entry != nullptr && entry->clock ? &*entry->clock : nullptr;
 }
 
 VmLocation VmDirectory::MakeLocation(const tunnel::AttachmentId& attachment,
                                      Ipv4Address inside_address) const {
-  if (const auto entry = entries_.find(attachment.vm); entry != entries_.end()) {
-    const std::optional<VmLocation>& location = entry->second.location;
+  if (const Entry* entry = FindEntry(attachment.vm)) {
+    const std::optional<VmLocation>& location = entry->location;
     if (location && location->attachment == attachment &&
         location->inside_address == inside_address) {
       return *location;
@@ -111,14 +127,14 @@ VmLocation VmDirectory::DeriveLocation(const tunnel::AttachmentId& attachment,
 }
 
 VmLocation VmDirectory::Locate(VmId vm) const {
-  const auto entry = entries_.find(vm);
-  if (entry != entries_.end() && entry->second.location) return *entry->second.location;
+  const Entry* entry = FindEntry(vm);
+  if (entry != nullptr && entry->location) return *entry->location;
   const auto observed = observed_.find(vm);
   const VmLocation location =
       observed == observed_.end()
           ? LocateInStore(vm)
           : DeriveLocation(observed->second.attachment, observed->second.inside_address);
-  if (location != VmLocation()) entries_[vm].location = location;
+  if (location != VmLocation()) FindOrAddEntry(vm).location = location;
   return location;
 }
 
@@ -134,7 +150,7 @@ bool VmDirectory::Observe(const VmLocation& sender) {
   const VmId vm = sender.attachment.vm;
   const VmLocation current = Locate(vm);
   if (current == sender) {
-    entries_[vm].is_recent = true;
+    FindOrAddEntry(vm).is_recent = true;
     return true;
   }
   const store::VmRecord* record = store::FindVmRecord(records_, vm);
@@ -155,7 +171,7 @@ bool VmDirectory::Observe(const VmLocation& sender) {
     observed_.erase(vm);
   } else {
     observed_[vm] = sender;
-    entries_[vm].is_recent = true;
+    FindOrAddEntry(vm).is_recent = true;
   }
   InvalidateLocation(vm);
   if (record != nullptr)
@@ -203,7 +219,7 @@ void VmDirectory::AdoptLocation(const tunnel::AttachmentMessage& location) {
 Duration VmDirectory::RecordAndGetMinAge(Time arrival_time, const tunnel::AttachmentId& sender,
                                          tunnel::CoarseTime send_time) {
   const HostClock first{sender.GetHostEndpoint(), sender.move_counter, {arrival_time, send_time}};
-  std::optional<HostClock>& entry = entries_[sender.vm].clock;
+  std::optional<HostClock>& entry = FindOrAddEntry(sender.vm).clock;
   if (!entry || entry->host != first.host) entry = first;
   entry->move_counter = std::max(entry->move_counter, sender.move_counter);
   return entry->clock.RecordAndGetMinAge(arrival_time, send_time);
@@ -228,11 +244,11 @@ void VmDirectory::ForgetUnusedVms(absl::FunctionRef<bool(VmId)> may_have_session
   for (auto next = observed_.begin(); next != observed_.end();) {
     const auto entry = next++;
     const VmId vm = entry->first;
-    if (std::exchange(entries_[vm].is_recent, false) ||
+    if (std::exchange(FindOrAddEntry(vm).is_recent, false) ||
         store::FindVmRecord(records_, vm) != nullptr || may_have_sessions(vm)) {
       continue;
     }
-    entries_.erase(vm);
+    EraseEntry(vm);
     observed_.erase(entry);
   }
 }

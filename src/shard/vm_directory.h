@@ -80,6 +80,14 @@ class VmDirectory {
     std::optional<HostClock> clock;
   };
 
+  // One datagram needs its VM's entry several times, so these three remember the last.
+  Entry* FindEntry(VmId vm) const {
+    return last_entry_ != nullptr && last_vm_ == vm ? last_entry_ : SearchEntry(vm);
+  }
+  Entry& FindOrAddEntry(VmId vm) const;
+  void EraseEntry(VmId vm);
+  Entry* SearchEntry(VmId vm) const;
+
   void InvalidateLocation(VmId vm);
   fastpath::VmLocation DeriveLocation(const tunnel::AttachmentId& attachment,
                                       Ipv4Address inside_address) const;
@@ -98,6 +106,8 @@ class VmDirectory {
   nat::DetachHistory detaches_;
   absl::flat_hash_map<VmId, fastpath::VmLocation> observed_;
   mutable absl::flat_hash_map<VmId, Entry> entries_;  // Only of VMs that are attached or observed.
+  mutable VmId last_vm_{};
+  mutable Entry* last_entry_ = nullptr;  // Null, or that of `last_vm_`.
 };
 
 }  // namespace shardnat::shard

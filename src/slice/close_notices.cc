@@ -1,7 +1,6 @@
 #include "slice/close_notices.h"
 
-#include <algorithm>
-
+#include "absl/container/inlined_vector.h"
 #include "packet/special_address.h"
 #include "slice/vm_locations.h"
 #include "wire/records.h"
@@ -36,10 +35,12 @@ bool CloseNotices::HandleMessage(Time now, Bytes message, LookupStarter start_lo
   const auto sender = wire::DecodeRecord<tunnel::AttachmentMessage>(message);
   if (!sender) return false;
   const Bytes body = message.subspan(sizeof(*sender));
-  const auto notices = wire::DecodeRecords<CloseNotice>(body);
-  if (body.size() % sizeof(CloseNotice) != 0 || notices.size() > tunnel::kMaxCloseNoticeCount ||
-      !std::ranges::all_of(notices, IsValidNotice)) {
-    return false;
+  const size_t count = body.size() / sizeof(CloseNotice);
+  if (body.size() % sizeof(CloseNotice) != 0 || count > tunnel::kMaxCloseNoticeCount) return false;
+  absl::InlinedVector<CloseNotice, tunnel::kMaxCloseNoticeCount> notices;
+  for (size_t index = 0; index < count; ++index) {
+    notices.push_back(LoadUnaligned<CloseNotice>(&body[index * sizeof(CloseNotice)]));
+    if (!IsValidNotice(notices.back())) return false;
   }
   context_.output.AdoptVmLocation(*sender);  // The buddy may have relayed the message.
 

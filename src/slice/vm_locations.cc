@@ -4,7 +4,6 @@
 #include <boost/sort/spreadsort/integer_sort.hpp>
 
 #include "slice/log_records.h"
-#include "wire/records.h"
 
 namespace shardnat::slice {
 namespace {
@@ -21,7 +20,7 @@ size_t WriteLocations(const SliceOutput& worker, std::span<const VmId> vms, Muta
   for (const VmId vm : vms) {
     if (const std::optional<AttachmentMessage> location = worker.FindVmLocation(vm)) {
       SHARDNAT_CHECK(size + sizeof(*location) <= output.size());
-      std::ranges::copy(wire::EncodeRecord(*location), &output[size]);
+      StoreUnaligned(&output[size], *location);
       size += sizeof(*location);
     }
   }
