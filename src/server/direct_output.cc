@@ -60,7 +60,7 @@ void DirectOutput::WritePacket(Bytes packet) {
 }
 
 bool DirectOutput::TryWriteTrain(const DatagramTrain& train) {
-  if (!tunnel::IsTunnelDatagram(train.bytes) || !IsMessageToHost(train.bytes)) return false;
+  if (!IsMessageToHost(train.bytes)) return false;
   const bpf::NextHop* next_hop = FindNextHop(train.destination.address);
   if (next_hop == nullptr) return false;
   for (Bytes rest = train.bytes; !rest.empty();) {

@@ -116,12 +116,14 @@ bool DataPath::ReadFirstPackets(Time now, InputState input_state, FirstPacketRea
   nat::PrefetchBatch<Bytes> datagrams;
   for (const CreditIssuer::Packet* packet : batch) datagrams.push_back(packet->datagram);
   PrefetchDatagrams(datagrams);
+  // Two loops, because the code of both steps together exceeds the CPU's instruction cache.
+  first_packets_.clear();
   for (const CreditIssuer::Packet* packet : batch) {
-    if (auto input = input_.DecodeDatagram(now_, packet->arrival_time, packet->datagram)) {
-      input->header.has_credit = true;
-      handler_.HandleInput(*input);
+    if (auto input = input_.DecodeFirstPacket(now_, packet->arrival_time, packet->datagram)) {
+      first_packets_.emplace_back(*input).header.has_credit = true;
     }
   }
+  for (const SliceInput& input : first_packets_) handler_.HandleInput(input);
   return has_unread_first_packets_ || !credits_.queue().IsEmpty();
 }
 

@@ -116,6 +116,7 @@ class DataPath {
   CloseAckSender close_acks_{vms_, hosts_, drops_};
   PacketInput input_;
   CreditIssuer credits_;
+  std::vector<SliceInput> first_packets_;  // Of one batch.
   absl::Status uplink_status_;
   Time now_{};  // Of the last Poll(), cluster state or first packet.
   Time next_vm_sweep_time_ = Time::min();

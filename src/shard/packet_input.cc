@@ -19,15 +19,20 @@ bool IsTruncated(Bytes packet) {
   return packet.size() < ipv4::kMinHeaderSize || packet.size() < ipv4::GetTotalSize(packet);
 }
 
+tunnel::TransitHistory GetHistory(const tunnel::HopHeader& hop, Time arrival_time) {
+  return {arrival_time - std::chrono::microseconds(hop.age_us), hop.IsCopy(),
+          hop.GetKeptCopyCount(), arrival_time};
+}
+
 }  // namespace
 
 std::optional<SliceInput> PacketInput::DecodeDatagram(Time now, Time arrival_time, Bytes datagram) {
   const auto hop = tunnel::ReadHeader<tunnel::HopHeader>(datagram);
   if (!hop) return Drop(ShardDrop::kMalformedDatagram);
-  const tunnel::TransitHistory history{arrival_time - std::chrono::microseconds(hop->age_us),
-                                       hop->IsCopy(), hop->GetKeptCopyCount(), arrival_time};
+  const tunnel::TransitHistory history = GetHistory(*hop, arrival_time);
   if (history.IsExpired(now, config_.link.max_packet_age)) return Drop(ShardDrop::kStalePacket);
-  if (hop->type == Type::kOutbound) return DecodeOutbound(arrival_time, datagram, history);
+  if (hop->type == Type::kOutbound)
+    return DecodeOutbound(datagram, history, /*is_mac_checked=*/false);
   if (hop->type == Type::kSliceMessage) {
     std::optional<SliceInput> input = DecodeSliceMessage(now, arrival_time, datagram, history);
     if (input) input->relay_count = datagram[offsetof(tunnel::SliceMessageHeader, relay_count)];
@@ -40,6 +45,14 @@ std::optional<SliceInput> PacketInput::DecodeDatagram(Time now, Time arrival_tim
   }
   if (hop->type != Type::kInbound) return Drop(ShardDrop::kMalformedDatagram);
   return DecodeInbound(hop->slice, history, datagram.subspan(sizeof(*hop)));
+}
+
+std::optional<SliceInput> PacketInput::DecodeFirstPacket(Time now, Time arrival_time,
+                                                         Bytes datagram) {
+  const tunnel::TransitHistory history =
+      GetHistory(tunnel::ReadHeader<tunnel::HopHeader>(datagram).value(), arrival_time);
+  if (history.IsExpired(now, config_.link.max_packet_age)) return Drop(ShardDrop::kStalePacket);
+  return DecodeOutbound(datagram, history, /*is_mac_checked=*/true);
 }
 
 std::optional<SliceInput> PacketInput::DecodePlainPacket(Time arrival_time, SliceId slice,
@@ -59,15 +72,16 @@ std::optional<SliceInput> PacketInput::DecodeInbound(SliceId slice, tunnel::Tran
   return SliceInput{Kind::kInboundPacket, {.slice = slice, .history = history}, packet};
 }
 
-std::optional<SliceInput> PacketInput::DecodeOutbound(Time arrival_time, Bytes datagram,
-                                                      tunnel::TransitHistory history) {
+std::optional<SliceInput> PacketInput::DecodeOutbound(Bytes datagram,
+                                                      tunnel::TransitHistory history,
+                                                      bool is_mac_checked) {
   const auto header = tunnel::ReadHeader<AttachedHeader>(datagram);
   const Bytes packet = datagram.subspan(std::min(datagram.size(), sizeof(AttachedHeader)));
   if (!header || IsTruncated(packet)) return Drop(ShardDrop::kMalformedDatagram);
-  const auto sender = Authenticate(*header, ipv4::GetSourceAddress(packet), packet);
+  const auto sender = Authenticate(*header, ipv4::GetSourceAddress(packet), packet, is_mac_checked);
   if (!sender) return std::nullopt;
   if (!vms_.Observe(*sender)) return Drop(ShardDrop::kSupersededAttachment);
-  if (vms_.RecordAndGetMinAge(arrival_time, header->attachment, header->stamp.send_time) >
+  if (vms_.RecordAndGetMinAge(history.arrival_time, header->attachment, header->stamp.send_time) >
       config_.link.max_packet_age) {
     return Drop(ShardDrop::kStalePacket);
   }
@@ -229,9 +243,10 @@ void PacketInput::RelayToHost(Duration wait_time, Bytes datagram) {
 
 std::optional<fastpath::VmLocation> PacketInput::Authenticate(const AttachedHeader& header,
                                                               Ipv4Address inside_address,
-                                                              Bytes body) {
+                                                              Bytes body, bool is_mac_checked) {
   const fastpath::VmLocation sender = vms_.MakeLocation(header.attachment, inside_address);
-  if (sender.is_known && tunnel::IsAuthentic(header, sender.key, body)) return sender;
+  if (sender.is_known && (is_mac_checked || tunnel::IsAuthentic(header, sender.key, body)))
+    return sender;
   return Drop(ShardDrop::kUnauthenticDatagram);
 }
 

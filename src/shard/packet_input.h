@@ -27,14 +27,17 @@ class PacketInput {
   // `datagram` is untrusted, and has arrived at this machine at `arrival_time`. The result points
   // into it or into this object, and is valid until the next call.
   std::optional<SliceInput> DecodeDatagram(Time now, Time arrival_time, Bytes datagram);
+  // The same for an outbound datagram whose MAC the fast path has checked. The result points only
+  // into `datagram`.
+  std::optional<SliceInput> DecodeFirstPacket(Time now, Time arrival_time, Bytes datagram);
   // For a packet to a public address that has arrived outside the tunnel.
   std::optional<SliceInput> DecodePlainPacket(Time arrival_time, SliceId slice, Bytes packet);
 
  private:
   std::optional<SliceInput> DecodeInbound(SliceId slice, tunnel::TransitHistory history,
                                           Bytes packet);
-  std::optional<SliceInput> DecodeOutbound(Time arrival_time, Bytes datagram,
-                                           tunnel::TransitHistory history);
+  std::optional<SliceInput> DecodeOutbound(Bytes datagram, tunnel::TransitHistory history,
+                                           bool is_mac_checked);
   std::optional<SliceInput> DecodeSliceMessage(Time now, Time arrival_time, Bytes datagram,
                                                tunnel::TransitHistory history);
   std::optional<SliceInput> DecodeLookup(const tunnel::SliceMessageHeader& header,
@@ -45,7 +48,8 @@ class PacketInput {
   void RelayToHost(Duration wait_time, Bytes datagram);
   // Returns nullopt, and counts the drop, unless `body` follows `header` in an authentic datagram.
   std::optional<fastpath::VmLocation> Authenticate(const tunnel::AttachedHeader& header,
-                                                   Ipv4Address inside_address, Bytes body);
+                                                   Ipv4Address inside_address, Bytes body,
+                                                   bool is_mac_checked = false);
   std::nullopt_t Drop(ShardDrop reason);
 
   const ShardConfig& config_;
