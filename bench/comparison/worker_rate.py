@@ -3,7 +3,6 @@
 import dataclasses
 import logging
 import os
-import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -19,14 +18,13 @@ from .tier_rig import start_traffic
 FLOW_COUNT = 8000
 QUEUE_COUNT = 4
 SESSION_CAP = 10_000_000
-FIRST_RATE_PER_WORKER = 25_000
-# The load is this far above the best rate so far, which keeps the workers saturated.
-EXCESS_FACTOR = 1.2
-# After the best rate has stopped rising. It is longer than timeouts.tcp_closed, so that sessions
-# end as fast as they start.
-WARMUP_SECONDS = 12
-MIN_RISE_FACTOR = 1.1
-MEASURED_SECONDS = 5
+# A connection holds its port for 25 s, so the ports of a /26 suffice for 164,000 a second.
+OFFERED_RATE_PER_WORKER = 150_000
+# Sessions end from 10 s on, and their ports are used again from 25 s on. A saturated worker's rate
+# oscillates with twice the first of those times, which is the length of the measurement.
+WARMUP_SECONDS = 30
+MEASURED_SECONDS = 20
+TRIAL_SECONDS = 5
 
 
 def _pin_workers(process_id: int, worker_cpus: Sequence[int], other_cpu: int) -> list[Path]:
@@ -68,24 +66,23 @@ def _start_rig(testbed: Testbed, options: ClusterOptions) -> tuple[Rig, list[Pat
 
 
 def measure_worker_rate(options: ClusterOptions) -> Figures:
-    """A `busy_fraction` below 1 shows that something other than the workers was the limit."""
+    """A `busy_fraction` below 1 shows that the load was the limit, and a `generated_fraction`
+    below 1 that the generator could not offer it."""
     with open_testbed() as testbed:
         rig, workers = _start_rig(testbed, options)
-        best_rate = float(FIRST_RATE_PER_WORKER * len(workers))
-        end_time = time.monotonic() + WARMUP_SECONDS
-        while time.monotonic() < end_time:
-            rate = measure_rate(rig, CONNECTIONS, EXCESS_FACTOR * best_rate).rate
-            if rate > MIN_RISE_FACTOR * best_rate:
-                end_time = time.monotonic() + WARMUP_SECONDS
-            best_rate = max(best_rate, rate)
+        offered_rate = OFFERED_RATE_PER_WORKER * len(workers)
+        for _ in range(WARMUP_SECONDS // TRIAL_SECONDS):
+            measure_rate(rig, CONNECTIONS, offered_rate, TRIAL_SECONDS)
         logging.debug("measuring")
         start_seconds = _read_cpu_seconds(workers)
-        result = measure_rate(rig, CONNECTIONS, EXCESS_FACTOR * best_rate, MEASURED_SECONDS)
+        result = measure_rate(rig, CONNECTIONS, offered_rate, MEASURED_SECONDS)
         cpu_seconds = _read_cpu_seconds(workers) - start_seconds
+        started_count = result.trial.started_flow_count
         return {"per_shard": result.rate / options.shard_count,
                 "per_worker_cpu_second": result.count / cpu_seconds,
                 "busy_fraction": cpu_seconds / MEASURED_SECONDS / len(workers),
-                "completed_fraction": result.count / result.trial.started_flow_count}
+                "generated_fraction": started_count / MEASURED_SECONDS / offered_rate,
+                "completed_fraction": result.count / started_count}
 
 
 def list_worker_cases(options: ClusterOptions) -> list[Case]:
