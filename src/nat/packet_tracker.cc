@@ -43,7 +43,8 @@ void PacketTracker::TrackPacket(Time now, Session& session, const packet::Packet
   if (packet.kind == packet::PacketKind::kIcmpError) return;  // RFC 5508 REQ-6.
   AdoptIfOutdated(now, session);
   RecordPacket(now, session, tick);
-  logger_.ScheduleCheckpoint(now, session);
+  // The Create stands for the packets of its tick, such as nearly every first packet.
+  if (tick != session.creation_tick) logger_.ScheduleCheckpoint(now, session);
 }
 
 void PacketTracker::TrackActivity(Time now, Session& session, Time last_packet_time) {

@@ -166,9 +166,21 @@ void PortAllocator::DrawNextCandidate(PortIndex port, Random& random) {
   const uint32_t address_index = ports_.GetAddressIndex(port);
   std::optional<Candidate>& candidate = candidates_[address_index];
   const PortIndex guess =
-      candidate ? candidate->next_guess : pool_.GuessPort(address_index, random);
-  candidate = {pool_.DrawNearbyFreePort(guess, random), pool_.GuessPort(address_index, random)};
+      candidate ? candidate->next_guess : pool_.GuessPort(address_index, random());
+  const auto bits = std::bit_cast<std::array<uint16_t, 4>>(random());
+  candidate = {guess, pool_.GuessPort(address_index, bits.back())};
+  // It applies FindRestrictedPort()'s preference for the older half.
+  for (size_t index = 0; index + 1 < bits.size(); ++index) {
+    candidate->port = pool_.DrawNearbyFreePort(guess, bits[index]);
+    if (pool_.GetState(candidate->port) != PortState::kRestricted ||
+        queue_.GetHeadPosition(candidate->port) <= GetMedianRestrictedPosition()) {
+      break;
+    }
+  }
   PrefetchState(candidate->next_guess);
+  if (pool_.GetState(candidate->port) != PortState::kRestricted) return;
+  queue_.PrefetchEntries(candidate->port, /*count=*/1);
+  queue_.PrefetchHeads(candidate->next_guess, PortPool::kPortsPerBlock);
 }
 
 std::optional<PortIndex> PortAllocator::PrefetchChoice(const packet::FlowKey& flow, VmId vm) const {
@@ -179,6 +191,7 @@ std::optional<PortIndex> PortAllocator::PrefetchChoice(const packet::FlowKey& fl
   if (!candidate) return std::nullopt;
   PrefetchState(candidate->port);
   PrefetchState(candidate->next_guess);
+  if (HasRestrictedPorts()) queue_.PrefetchEntries(candidate->port, /*count=*/2);
   return candidate->port;
 }
 
@@ -204,16 +217,22 @@ std::optional<PortIndex> PortAllocator::FindRestrictedPort(uint32_t address_inde
       std::min(count <= kMaxExhaustiveSearchSize ? count : kSampleSize, probe_budget);
   if (probe_count == 0) return std::nullopt;
   probe_budget -= probe_count;
-  const uint32_t first_rank = random.DrawBelow(count);
+  const bool is_exhaustive = count <= kMaxExhaustiveSearchSize;
+  const uint32_t first_rank = is_exhaustive ? random.DrawBelow(count) : 0;
+  const std::optional<Candidate>& candidate = candidates_[address_index];
+  const auto select_port = [&](uint32_t probe) {
+    if (is_exhaustive) {
+      return pool_.SelectPort(PortState::kRestricted, address_index, (first_rank + probe) % count);
+    }
+    return probe == 0 && candidate && pool_.GetState(candidate->port) == PortState::kRestricted
+               ? candidate->port
+               : pool_.DrawPort(PortState::kRestricted, address_index, random);
+  };
   // Prefer the older half: endpoints whose last packets were lost consider a flow live for longer.
-  const Tick median_tick =
-      queue_.GetEntry(std::midpoint(queue_.GetBegin(), first_quarantined_)).release.release_tick;
+  const Tick median_tick = queue_.GetEntry(GetMedianRestrictedPosition()).release.release_tick;
   const PortRelease* oldest = nullptr;
   for (uint32_t probe = 0; probe < probe_count; ++probe) {
-    const PortIndex port =
-        count <= kMaxExhaustiveSearchSize
-            ? pool_.SelectPort(PortState::kRestricted, address_index, (first_rank + probe) % count)
-            : pool_.DrawPort(PortState::kRestricted, address_index, random);
+    const PortIndex port = select_port(probe);
     if (queue_.HasServed(port, remote)) continue;
     const PortRelease& release = queue_.FindLatest(port)->release;
     if (release.release_tick <= median_tick) return port;
@@ -259,7 +278,7 @@ void PortAllocator::AddNewestRelease(const PortRelease& release) {
 
 void PortAllocator::AddOldestRelease(const PortRelease& release) {
   if (queue_.HasServed(release.port, release.remote)) return;
-  const bool has_newer_quarantine_ended = first_quarantined_ > queue_.GetBegin();
+  const bool has_newer_quarantine_ended = HasRestrictedPorts();
   queue_.PushOldest(release);
   served_ports_.HandleChange(queue_, release);
   if (!has_newer_quarantine_ended) first_quarantined_ = queue_.GetBegin();
@@ -291,6 +310,9 @@ QuarantineQueue::Position PortAllocator::EndQuarantines(Tick now, QuarantineQueu
   while (end < limit && GetEntryDeadline(end, quarantine) <= now) ++end;
   for (auto position = begin; position < end; ++position) {
     PrefetchQuarantine(queue_.GetEntry(position).release.port);
+  }
+  for (auto position = begin; position < end; ++position) {
+    PrefetchTenant(queue_.GetEntry(position).release.tenant);
   }
   for (auto position = begin; position < end; ++position) {
     const PortRelease& release = queue_.GetEntry(position).release;
@@ -348,17 +370,21 @@ TenantId PortAllocator::GetLastTenant(PortIndex port) const {
 
 void PortAllocator::ChangeState(PortIndex port, TenantId old_tenant, TenantId new_tenant,
                                 PortState state) {
-  AdjustUsage(new_tenant, state, 1);
-  AdjustUsage(old_tenant, pool_.GetState(port), -1);
-  pool_.SetState(port, state);
+  const PortState old_state = pool_.SetState(port, state);
+  if (old_tenant == new_tenant) return MoveUsage(new_tenant, old_state, state);
+  MoveUsage(old_tenant, old_state, PortState::kUnrestricted);
+  MoveUsage(new_tenant, PortState::kUnrestricted, state);
 }
 
-void PortAllocator::AdjustUsage(TenantId tenant, PortState state, int change) {
-  if (state == PortState::kUnrestricted) return;
+void PortAllocator::MoveUsage(TenantId tenant, PortState old_state, PortState new_state) {
+  if (old_state == new_state) return;
   TenantUsage& usage = tenant_usage_[tenant];
-  if (state == PortState::kBound) usage.bound_count += change;
-  if (state == PortState::kQuarantined) usage.quarantined_count += change;
-  if (state == PortState::kRestricted) usage.restricted_count += change;
+  const auto get_change = [&](PortState state) {
+    return int{new_state == state} - int{old_state == state};
+  };
+  usage.bound_count += get_change(PortState::kBound);
+  usage.quarantined_count += get_change(PortState::kQuarantined);
+  usage.restricted_count += get_change(PortState::kRestricted);
   if (usage == TenantUsage{}) tenant_usage_.erase(tenant);
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <numeric>
 #include <optional>
 #include <span>
 #include <vector>
@@ -105,6 +106,13 @@ class PortAllocator {
     PrefetchState(port);
     queue_.PrefetchLatest(port);
   }
+  // The two stages before BindPort().
+  void PrefetchBinding(PortIndex port) const {
+    HasRestrictedPorts() ? PrefetchQuarantine(port) : PrefetchState(port);
+  }
+  void PrefetchLastRelease(PortIndex port) const {
+    if (HasRestrictedPorts()) queue_.PrefetchEntries(port, /*count=*/1);
+  }
   void PrefetchRelease(PortIndex port, const packet::FlowKey& flow, VmId vm) const {
     PrefetchQuarantine(port);
     PrefetchRange(&released_ports_[GetFingerprint(flow, vm) & released_port_mask_], 1);
@@ -170,7 +178,12 @@ class PortAllocator {
                                                     Random& random) const;
   // Sets the state of `port`, and moves it from the usage of `old_tenant` to that of `new_tenant`.
   void ChangeState(PortIndex port, TenantId old_tenant, TenantId new_tenant, PortState state);
-  void AdjustUsage(TenantId tenant, PortState state, int change);
+  // An unrestricted port counts for no tenant.
+  void MoveUsage(TenantId tenant, PortState old_state, PortState new_state);
+  bool HasRestrictedPorts() const { return first_quarantined_ > queue_.GetBegin(); }
+  QuarantineQueue::Position GetMedianRestrictedPosition() const {
+    return std::midpoint(queue_.GetBegin(), first_quarantined_);
+  }
   TenantId GetLastTenant(PortIndex port) const;
   Tick GetEntryDeadline(QuarantineQueue::Position position, Duration quarantine) const;
   // Gives `state` to the ports of a bounded number of entries, from `begin` up to `limit`, whose

@@ -66,7 +66,7 @@ PortState PortPool::GetState(PortIndex port) const {
   return static_cast<PortState>((low_bits >> shift & 1) | (high_bits >> shift & 1) << 1);
 }
 
-void PortPool::SetState(PortIndex port, PortState state) {
+PortState PortPool::SetState(PortIndex port, PortState state) {
   const Location location = LocatePort(port);
   const uint8_t old_number = ToNumber(GetState(port));
   const uint8_t new_number = ToNumber(state);
@@ -82,6 +82,7 @@ void PortPool::SetState(PortIndex port, PortState state) {
   update_counts(address.counts);
   update_counts(total_counts_[address.is_enabled]);
   if (state == PortState::kUnrestricted) MarkRecent(location);
+  return static_cast<PortState>(old_number);
 }
 
 void PortPool::MarkRecent(Location location) {
@@ -113,29 +114,31 @@ PortIndex PortPool::SelectPort(PortState state, uint32_t address_index, uint32_t
 }
 
 std::optional<PortIndex> PortPool::DrawFromBlock(Location location, uint64_t ports,
-                                                 Random& random) const {
+                                                 uint16_t bits) const {
   location.offset -= location.offset % kPortsPerBlock;
   const uint32_t remaining_count = ports_per_address_ - location.offset;
   if (remaining_count < kPortsPerBlock) ports &= (uint64_t{1} << remaining_count) - 1;
   if (ports == 0) return std::nullopt;
-  return GetPort(location) + SelectBit(ports, random.DrawBelow(std::popcount(ports)));
+  return GetPort(location) + SelectBit(ports, bits * std::popcount(ports) >> 16);
 }
 
-PortIndex PortPool::DrawNearbyFreePort(PortIndex guess, Random& random) const {
+PortIndex PortPool::DrawNearbyFreePort(PortIndex guess, uint16_t bits) const {
   const Location location = LocatePort(guess);
   const Block& block = GetBlock(location);
-  if (const auto port = DrawFromBlock(location, block.GetLongUnrestrictedPorts(), random)) {
+  if (const auto port = DrawFromBlock(location, block.GetLongUnrestrictedPorts(), bits)) {
     return *port;
   }
-  return DrawFromBlock(location, block.GetPortsInState(PortState::kRestricted), random)
+  return DrawFromBlock(location, block.GetPortsInState(PortState::kRestricted), bits)
       .value_or(guess);
 }
 
 PortIndex PortPool::DrawPort(PortState state, uint32_t address_index, Random& random) const {
   // Unlike a selection by rank, a guess reads only one block.
   for (int guess = 0; guess < kMaxGuessCount; ++guess) {
-    const Location location = LocatePort(GuessPort(address_index, random));
-    const auto port = DrawFromBlock(location, GetBlock(location).GetPortsInState(state), random);
+    const uint64_t bits = random();
+    const Location location = LocatePort(GuessPort(address_index, bits));
+    const auto port =
+        DrawFromBlock(location, GetBlock(location).GetPortsInState(state), bits >> 16);
     if (port) return *port;
   }
   return SelectPort(state, address_index, random.DrawBelow(GetCount(state, address_index)));

@@ -22,6 +22,9 @@ enum class PortState : uint8_t {
 // The state of each port, in bitmaps that are small enough to stay in the CPU cache.
 class PortPool {
  public:
+  // The consecutive ports whose states share a cache line.
+  static constexpr uint32_t kPortsPerBlock = 64;
+
   // Every port starts unrestricted.
   PortPool(Arena& arena, const PortSpace& ports);
   void AddAddresses(Arena& arena, uint32_t count);
@@ -36,7 +39,8 @@ class PortPool {
     PrefetchRange(&GetBlock(location), 1);
     PrefetchRange(&group_counts_[GetGroupIndex(location)], 1);
   }
-  void SetState(PortIndex port, PortState state);
+  // Returns the previous state.
+  PortState SetState(PortIndex port, PortState state);
 
   uint32_t GetEnabledCount(PortState state) const { return total_counts_[true][ToNumber(state)]; }
   uint32_t GetDisabledCount(PortState state) const { return total_counts_[false][ToNumber(state)]; }
@@ -46,14 +50,14 @@ class PortPool {
   // Returns the port of the address that has `rank` lower ones in the same `state`. `rank` must be
   // below GetCount(state, address_index).
   PortIndex SelectPort(PortState state, uint32_t address_index, uint32_t rank) const;
-  // Returns a random port of the address, in any state.
-  PortIndex GuessPort(uint32_t address_index, Random& random) const {
-    return address_index * ports_per_address_ +
-           static_cast<uint32_t>(random.DrawBelow(ports_per_address_));
+  // These two take 16 random bits. The first returns the first port of a random block of the
+  // address.
+  PortIndex GuessPort(uint32_t address_index, uint16_t bits) const {
+    return GetPort({address_index, (bits * blocks_per_address_ >> 16) * kPortsPerBlock});
   }
-  // Returns a random port in the cache line of `guess` for which IsLongUnrestricted() is true.
-  // Without one it returns a restricted port from there, and without that `guess`.
-  PortIndex DrawNearbyFreePort(PortIndex guess, Random& random) const;
+  // Returns a random port of the block of `guess` for which IsLongUnrestricted() is true. Without
+  // one it returns a restricted port from there, and without that `guess`.
+  PortIndex DrawNearbyFreePort(PortIndex guess, uint16_t bits) const;
   // Returns a random port in `state`, of an address that has one.
   PortIndex DrawPort(PortState state, uint32_t address_index, Random& random) const;
   // The same for kUnrestricted, but it avoids those that became unrestricted last: endpoints whose
@@ -68,7 +72,6 @@ class PortPool {
 
  private:
   static constexpr size_t kStateCount = 4;
-  static constexpr uint32_t kPortsPerBlock = 64;
   static constexpr uint16_t kPortsPerGroup = 1024;
 
   // Each word has one bit for each of the block's ports.
@@ -112,7 +115,7 @@ class PortPool {
     return location.address_index * groups_per_address_ + location.offset / kPortsPerGroup;
   }
   // Returns a random port of the block of `location` whose bit is set in `ports`, if there is one.
-  std::optional<PortIndex> DrawFromBlock(Location location, uint64_t ports, Random& random) const;
+  std::optional<PortIndex> DrawFromBlock(Location location, uint64_t ports, uint16_t bits) const;
   void MarkRecent(Location location);
 
   uint32_t ports_per_address_;

@@ -51,6 +51,20 @@ void QuarantineQueue::PopOldest() {
   ++begin_;
 }
 
+void QuarantineQueue::PrefetchHeads(PortIndex first_port, uint32_t count) const {
+  for (uint32_t offset = 0; offset < count; offset += kCacheLineSize / sizeof(uint32_t)) {
+    PrefetchLatest(first_port + offset);
+  }
+}
+
+void QuarantineQueue::PrefetchEntries(PortIndex port, int count) const {
+  for (Position position = GetHeadPosition(port); position >= begin_;
+       position = GetPreviousPosition(position)) {
+    PrefetchRange(&GetEntry(position), 1);
+    if (--count == 0) break;
+  }
+}
+
 const QuarantineQueue::Entry* QuarantineQueue::FindLatest(PortIndex port) const {
   const Position position = GetLatestPosition(port);
   return position >= begin_ ? &GetEntry(position) : nullptr;

@@ -37,6 +37,12 @@ class QuarantineQueue {
   bool ReleaseMemoryStep() { return entries_.FreeSomeBlocks(); }
 
   void PrefetchLatest(PortIndex port) const { PrefetchRange(&GetChainHead(port), 1); }
+  // The same for the `count` ports from `first_port`.
+  void PrefetchHeads(PortIndex first_port, uint32_t count) const;
+  // Starts loading the newest `count` entries in the chain of `port`. It reads all but the last.
+  void PrefetchEntries(PortIndex port, int count) const;
+  // Of the newest entry in the chain of `port`, or below GetBegin() if there is none.
+  Position GetHeadPosition(PortIndex port) const;
   // Returns the newest entry of `port`, or null.
   const Entry* FindLatest(PortIndex port) const;
   bool IsLatest(Position position) const {
@@ -49,7 +55,6 @@ class QuarantineQueue {
     return chain_heads_[port < chain_heads_.size() ? port : port % chain_heads_.size()];
   }
   // These return a position below `begin_` if there is no such entry.
-  Position GetHeadPosition(PortIndex port) const;
   Position GetLatestPosition(PortIndex port) const;
   Position GetPreviousPosition(Position position) const;
 

@@ -34,12 +34,21 @@ void RecordApplier::AwaitAppliedCommit(Session& session) {
 }
 
 void RecordApplier::PrefetchRecords(std::span<const Bytes> records) const {
-  PrefetchBatch<std::pair<VmId, TenantId>> added_owners;
+  struct Addition {
+    VmId vm;
+    TenantId tenant;
+    PortIndex port;
+  };
+  const PortSpace& ports = table_.GetPortSpace();
+  PrefetchBatch<Addition> additions;
   PrefetchBatch<SessionId> removed_ids;
   const auto add_entry = [&]<typename Entry>(const Entry& entry) {
     if constexpr (requires { entry.binding; }) {
-      PrefetchBinding(entry.binding);
-      added_owners.emplace_back(entry.binding.vm, entry.binding.flow.tenant);
+      const Binding& binding = entry.binding;
+      PrefetchBinding(binding);
+      if (!ports.Contains(binding.public_endpoint)) return absl::OkStatus();
+      additions.push_back(
+          {binding.vm, binding.flow.tenant, ports.ToIndex(binding.public_endpoint)});
     } else if constexpr (std::is_same_v<Entry, UpdateRecord>) {
       table_.PrefetchSession(entry.id);
     } else if constexpr (std::is_same_v<Entry, DeleteRecord>) {
@@ -50,8 +59,9 @@ void RecordApplier::PrefetchRecords(std::span<const Bytes> records) const {
   for (Bytes bytes : records) {
     while (!bytes.empty() && bytes[0] < kArrayFlag && DecodeRecord(bytes, add_entry).ok()) continue;
   }
-  for (const auto& [vm, tenant] : added_owners) table_.PrefetchVm(vm);
-  for (const auto& [vm, tenant] : added_owners) table_.ports().PrefetchTenant(tenant);
+  for (const Addition& addition : additions) table_.PrefetchVm(addition.vm);
+  for (const Addition& addition : additions) table_.ports().PrefetchTenant(addition.tenant);
+  for (const Addition& addition : additions) table_.ports().PrefetchLastRelease(addition.port);
   table_.PrefetchRemovals(removed_ids);
 }
 
@@ -61,7 +71,7 @@ void RecordApplier::PrefetchBinding(const Binding& binding) const {
   table_.PrefetchSession(binding.id);
   table_.PrefetchFlow(binding.flow);
   table_.PrefetchEndpoint(endpoint);
-  if (ports.Contains(endpoint)) table_.ports().PrefetchState(ports.ToIndex(endpoint));
+  if (ports.Contains(endpoint)) table_.ports().PrefetchBinding(ports.ToIndex(endpoint));
 }
 
 void RecordApplier::PrefetchEntry(const SessionRecord& record) const {

@@ -54,9 +54,10 @@ Duration SessionLifetimes::GetIdleDuration(Time now, const Session& session) con
 }
 
 Duration SessionLifetimes::GetIdleTimeout(const Session& session) const {
-  const auto entry = timeout_policy_.by_tenant.find(session.tenant);
+  const auto& by_tenant = timeout_policy_.by_tenant;
+  const auto entry = by_tenant.empty() ? by_tenant.end() : by_tenant.find(session.tenant);
   const IdleTimeouts& timeouts =
-      entry == timeout_policy_.by_tenant.end() ? timeout_policy_.defaults : entry->second;
+      entry == by_tenant.end() ? timeout_policy_.defaults : entry->second;
   if (session.protocol == Protocol::kTcp) return timeouts.tcp_established;
   return session.protocol == Protocol::kUdp ? timeouts.udp : timeouts.icmp;
 }
