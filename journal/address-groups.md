@@ -28,8 +28,11 @@ by the mechanism for a home without ports. So lookups, hosts and the ownership p
 - **An ended session that waits for a deposed owner's lease.** A new connection on its ports normally revives it, because the deposed owner would translate that connection
   with the old port. A tenant that has since got dedicated addresses would get a shared one. The first version refused such a connection, and the seeds' checker excused that
   as rare, since one of 200 seeds reached it. That guess was wrong: a client that reuses its ports had 143 refusals within 10 s of one crash. Now the owner deletes the session, withholds its port
-  until the lease's end plus the quarantine, and refers the flow. It does the same on a drained or released address. The excuse is gone. One risk remains, only for connections that were refused before: if the host also misses the redirect, and its router
-  reaches only the deposed owner, a segment leaves with the old port and the server resets the connection.
+  until the lease's end plus the quarantine, and refers the flow. It does the same on a drained or released address. The excuse is gone.
+- **That deposed owner still has the old session.** If the host missed the redirect and its router reached only that owner, the new connection's segments left with the old port
+  (`SuccessorWhoseRedirectIsLostAvoidsTheDeposedOwnerOfItsHome`). A delivery already names its slice, so the host now takes the flow's slice from the SYN-ACK. No segment can precede that,
+  whatever the lease's length. It does not help if the new session is on the *same* slice, after the drain of one of its addresses. There the host would have to reach the new owner for the SYN and
+  only the deposed one afterwards. The alternatives are to give the flow the drained address or to refuse it, and both are wrong more often.
 - **A session can precede its prefix in a snapshot.** The port space therefore also grows by a record's address. Such an address is not announced: on a BGP fabric its /32 would outrank the owner's block.
 
 A wrong guess: the checker first remembered only the sessions of live flows. It reported an abandoned connect's successor, which had correctly kept that session.
@@ -50,8 +53,5 @@ An allocated address that had never carried a flow added 17 KiB of resident memo
 which by calculation adds 32 KiB on each replica, and the group's 2 MiB of chains. The API first listed all addresses for each change, as the commands do,
 and its median grew from 32 to 58 ms within 1,000 tenants. It now plans from its watch.
 
-`workloads/peak-dedicated.toml` ran once, with shortened phases, at 5% of its load and on three busy CPUs, which made the run invalid. None of its 350,306 flows, 27,547 of them dedicated,
-had a wrong address or broke. It refused 876 first packets: 422 as `buddy_unreachable`, 404 as `quota_unavailable` and 50 as `overload`. Most losses followed the pause, and six the added shard. The cause of the
-`quota_unavailable` ones is not known; each of its 5,441 tenants has a cap, and so a ledger.
-
-Not built: a group as its tenants' home. A dedicated flow still costs a referral, its commit, a relay, a redirect and the sweep, besides the session. That cost has not been measured.
+`workloads/peak-dedicated.toml` at 5% of its load on three busy CPUs refused 404 first packets as `quota_unavailable`, and 1,223 in a second run, whose losses followed the added shard.
+The cause is in [quota-ledger.md](quota-ledger.md#what-failed). The cost of a flow and the runs at full load are in [home-groups.md](home-groups.md).

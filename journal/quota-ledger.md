@@ -76,6 +76,10 @@ were late or refused (`sim/scenarios/admission_recovery_test.cc`). Now a first w
 background report, which alone brings that to 0. A new owner also sends nothing until it has a buddy, so the gate does not
 overflow in the first place.
 
+**The ledger's side of the same.** A new ledger's first grants, which ask every slice to report, were also repeated only at that pace. A slice drops them while its map is older,
+so after an added shard, flows waited behind all the slice's other ledgers. A pause alone reproduced nothing in the simulator, where maps arrive together. With 3,000 tenants and 50 ms of loss to one shard,
+a flow waited 433 ms, and the wait grows with ledgers times slices. Now a report with a waiting packet repeats the grants of a ledger that does not grant yet, and the wait is under 100 ms.
+
 **Counting every timeout as a refusal.** An owner that resumed from a pause counted its waiting first packets as refused,
 although routers had replayed them to its successor, which admitted them. See `refusal-counts.md`.
 

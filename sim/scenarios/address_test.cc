@@ -101,6 +101,19 @@ class AddressScenario : public Scenario {
     EXPECT_TRUE(WaitForFailback());
     EXPECT_EQ(GetSlice(slice).reset_count, 1);
   }
+  // Until the groups have started `count` times to admit a tenant's flows without referrals.
+  bool WaitUntilHomed(uint64_t count = 1) {
+    return RunUntil([&] { return cluster().GetCounter(kAllShards, "shard.tenant_homed") >= count; },
+                    1s, 10ms);
+  }
+  std::optional<SliceId> GetHomeGroup() {
+    return store().state()->tenants.Find(kFirstTenant)->addresses.home_group;
+  }
+  static Selector SelectFrames(FrameType type) {
+    return {.channel = Channel::kDatagram, .filter = [type](const Message& message) {
+              return ContainsFrame(message.datagram, type);
+            }};
+  }
   uint64_t CountRefusals(const std::string& reason) {
     return cluster().GetCounter(kAllShards, "shard.refused." + reason);
   }
@@ -266,6 +279,35 @@ TEST(AddressTest, SharedSessionThatRemainsForALeaseGivesItsSuccessorNoSharedAddr
   EXPECT_EQ(scenario.ConnectFlow(other).public_endpoint, flow.public_endpoint);
 }
 
+TEST(AddressTest, SuccessorWhoseRedirectIsLostAvoidsTheDeposedOwnerOfItsHome) {
+  Options options = GetOptions();
+  options.shard.replication.lease = 4s;
+  nat::Settings& nat = options.shard.slice.nat;
+  nat.port_quarantine = nat.port_quarantine_same_remote = 6s;
+  AddressScenario scenario(options);
+  constexpr SliceId kHome{2};
+  FlowSpec spec = scenario.PlaceOnSlice({scenario.GetVm()}, kHome);
+  const Flow& flow = scenario.ConnectFlow(spec);
+  const Ipv4Address address = scenario.AddAndAllocate();
+  const Node deposed = scenario.GetOwner(kHome);
+  scenario.cluster().PauseNode(deposed);
+  ASSERT_TRUE(scenario.WaitUntilHealthy());
+  scenario.CloseFlows({&flow});
+  scenario.RunFor(10ms);
+
+  scenario.network().DropMessages(scenario.SelectFrames(FrameType::kRedirect));
+  spec.inside_port = flow.key.inside.port;
+  const Flow& successor = scenario.ConnectFlow(spec);
+  ASSERT_EQ(ListAddresses({&successor}), std::set{address});
+  // Only the XDP program of the deposed owner is left to translate for the home.
+  const std::vector<Node> replicas = {scenario.GetOwner(kHome), scenario.GetBuddy(kHome)};
+  ASSERT_EQ(std::ranges::count(replicas, scenario.GetOwner(scenario.GetGroup(address))), 0);
+  scenario.CutLinks(replicas, {kAllRouters});
+  scenario.IsolateFromStore({kAllShards});
+  scenario.RunFor(300ms);
+  EXPECT_TRUE(scenario.ProbeFlow(successor, Side::kVm));
+}
+
 TEST(AddressTest, SessionThatRemainsForALeaseGivesItsSuccessorNoReleasedAddress) {
   AddressScenario scenario;
   const Ipv4Address address = scenario.AddAndAllocate();
@@ -283,6 +325,95 @@ TEST(AddressTest, SessionThatRemainsForALeaseGivesItsSuccessorNoReleasedAddress)
   EXPECT_FALSE(scenario.WaitForState(address, AddressState::kFree, 500ms));
   EXPECT_TRUE(scenario.WaitForState(address, AddressState::kFree, 5s));
   EXPECT_TRUE(scenario.AuditFlow(successor));
+}
+
+TEST(AddressTest, FlowsGoStraightToTheirGroupOnceTheTenantHasNoSharedSession) {
+  AddressScenario scenario;
+  const auto shared_flows = scenario.ConnectFlows(kFirstTenant, 1);
+  const Ipv4Address address = scenario.AddAndAllocate();
+  EXPECT_FALSE(scenario.WaitUntilHomed());
+  scenario.AuditFlows(shared_flows);
+  scenario.CloseFlows(shared_flows);
+  ASSERT_TRUE(scenario.WaitUntilHomed());
+  scenario.ConnectFlows(kFirstTenant, 2);  // Each host learns the group from its first flow.
+
+  const auto lookups = scenario.network().DropMessages(scenario.SelectFrames(FrameType::kLookup));
+  const auto flows = scenario.ConnectFlows();
+  EXPECT_EQ(ListAddresses(flows), std::set{address});
+  scenario.CloseFlows(flows);
+  scenario.RunFor(1s);
+  // The next owner needs no other slice's answer either.
+  scenario.cluster().CrashNode(scenario.GetOwner(scenario.GetGroup(address)));
+  ASSERT_TRUE(scenario.WaitUntilHealthy());
+  EXPECT_EQ(ListAddresses(scenario.ConnectFlows()), std::set{address});
+  EXPECT_EQ(scenario.network().GetMatchCount(lookups), 0);
+  EXPECT_EQ(scenario.cluster().GetCounter(kAllShards, "shard.dedicated_flow_referred"), 0);
+  EXPECT_EQ(scenario.cluster().GetCounter(kAllShards, "shard.tenant_homed"), 1);
+}
+
+TEST(AddressTest, FlowWithoutAReferralIsFoundAfterAMoveAReleaseAndAnAddedShard) {
+  AddressScenario scenario;
+  const Ipv4Address address = scenario.AddAndAllocate();
+  ASSERT_TRUE(scenario.WaitUntilHomed());
+  AddressScenario::Flows flows;
+  for (uint32_t index = 0; index < kServerCount; ++index) {
+    flows.push_back(
+        &scenario.ConnectFlow({scenario.GetVm(),
+                               index % 2 == 0 ? packet::Protocol::kTcp : packet::Protocol::kUdp,
+                               {GetServerAddress(index), 443}}));
+  }
+  ASSERT_TRUE(scenario.administrator().ReleaseAddress(address).ok());
+  scenario.WaitForCommits();
+  scenario.administrator().AddShards();
+  scenario.cluster().MoveVm(scenario.GetVm(), Node::Host(1));
+  scenario.RunFor(300ms);
+  scenario.AuditFlows(flows);
+  EXPECT_EQ(ListAddresses(flows), std::set{address});
+  EXPECT_FALSE(ListAddresses(scenario.ConnectFlows()).contains(address));
+  EXPECT_EQ(scenario.GetHomeGroup(), scenario.GetGroup(address));
+
+  // Afterwards, the tenant no longer depends on the group.
+  for (const Flow* flow : flows) {
+    if (flow->key.protocol == packet::Protocol::kTcp) scenario.CloseFlows({flow});
+  }
+  EXPECT_TRUE(scenario.RunUntil([&] { return !scenario.GetHomeGroup(); }, 10s, 10ms));
+}
+
+TEST(AddressTest, GroupAdmitsOnlyByReferralWhileASliceLacksTheAllocation) {
+  AddressScenario scenario;
+  scenario.AddAddress();
+  scenario.RunFor(100ms);
+  scenario.FreezeTenants(scenario.GetOwner(SliceId{3}));
+  ASSERT_TRUE(scenario.administrator().AllocateAddress(kFirstTenant).ok());
+  EXPECT_FALSE(scenario.WaitUntilHomed());
+  scenario.network().RemoveAllRules();
+  EXPECT_TRUE(scenario.WaitUntilHomed());
+}
+
+TEST(AddressTest, TenantThatChangesItsGroupGetsTheNewOneAsItsHome) {
+  AddressScenario scenario;
+  const Ipv4Address first = scenario.AddAndAllocate();
+  ASSERT_TRUE(scenario.WaitUntilHomed());
+  const auto old_flows = scenario.ConnectFlows();
+  const Ipv4Address second = scenario.AddAndAllocate();
+  ASSERT_TRUE(scenario.administrator().ReleaseAddress(first).ok());
+  scenario.WaitForCommits();
+  const auto new_flows = scenario.ConnectFlows();
+  EXPECT_EQ(ListAddresses(new_flows), std::set{second});
+  scenario.AuditFlows(old_flows);
+  scenario.CloseFlows(old_flows);
+  ASSERT_TRUE(scenario.WaitUntilHomed(2));
+  EXPECT_EQ(scenario.GetHomeGroup(), scenario.GetGroup(second));
+  scenario.AuditFlows(new_flows);
+}
+
+TEST(AddressTest, HomeGroupWithoutAPortRefusesUnderItsOwnReason) {
+  AddressScenario scenario;
+  scenario.AddAndAllocate();
+  ASSERT_TRUE(scenario.WaitUntilHomed());
+  scenario.ConnectFlows(kFirstTenant, kPortsPerAddress);
+  EXPECT_EQ(scenario.ConnectFlow({scenario.GetVm()}).refusal_count, 1);
+  EXPECT_EQ(scenario.CountRefusals("dedicated_ports_exhausted"), 1);
 }
 
 TEST(AddressTest, LostGroupRefusesItsTenantsAndKeepsItsAddressesUntilItIsReopened) {

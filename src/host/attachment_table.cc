@@ -1,5 +1,7 @@
 #include "host/attachment_table.h"
 
+#include <utility>
+
 #include "base/status.h"
 
 namespace shardnat::host {
@@ -79,6 +81,11 @@ void AttachmentTable::RecordVerdict(const tunnel::AttachmentId& id, bool is_acce
   WriteSettings(*vm);
 }
 
+void AttachmentTable::SetHomeGroup(VmId vm, SliceId group) {
+  AttachedVm& attached = vms_.at(vm);
+  if (std::exchange(attached.home_group, group) != group) WriteSettings(attached);
+}
+
 AttachedVm* AttachmentTable::FindVm(VmId vm) {
   const auto entry = vms_.find(vm);
   return entry == vms_.end() ? nullptr : &entry->second;
@@ -117,7 +124,7 @@ void AttachmentTable::WriteSettings(const AttachedVm& vm) {
     return keys ? VmKey{keys->id, keys->tunnel_key, true} : VmKey();
   };
   const VmSettings settings{make_key(vm.keys), make_key(vm.previous_keys), vm.token.inside_address,
-                            flows_.GetAttachment(vm.GetKey()).share_index};
+                            flows_.GetAttachment(vm.GetKey()).share_index, vm.home_group};
   DoubleBuffered<VmSettings>& stored = tables_.GetEntry<VmEntry>(vm.slot)->settings;
   if (stored.Get() != settings) stored.Write([&](VmSettings& value) { value = settings; });
 }

@@ -20,6 +20,7 @@ struct AttachedVm {
   tunnel::AttachmentToken previous_token;
   std::optional<tunnel::AttachmentKeys> previous_keys;
   VmSlot slot = kNoVmSlot;
+  SliceId home_group = tunnel::kAnySlice;  // See VmSettings.
 
   AttachmentKey GetKey() const { return MakeAttachmentKey(token.vm, token.move_counter); }
   // Returns null if `id` names neither attachment.
@@ -42,6 +43,8 @@ class AttachmentTable {
   const wire::KeyRing& host_keys() const { return host_keys_; }
   // Takes a shard's answer to a hello for the attachment `id`.
   void RecordVerdict(const tunnel::AttachmentId& id, bool is_accepted);
+  // `vm` must be attached.
+  void SetHomeGroup(VmId vm, SliceId group);
 
   // Both return null if there is no such VM.
   AttachedVm* FindVm(VmId vm);

@@ -271,8 +271,10 @@ void HostAgent::HandleRedirect(const AttachedVm& vm, const tunnel::Redirect& red
   const FlowId id{vm.GetKey(),
                   MakeTuple(redirect.inside_port, {redirect.remote_address, redirect.remote_port}),
                   static_cast<packet::Protocol>(redirect.protocol)};
-  const SliceId home = slow_path_.SelectSlice(vm, id, tunnel::kAnySlice);
-  flows_.SetRedirect(id, redirect.slice == home ? tunnel::kAnySlice : redirect.slice);
+  attachments_.SetHomeGroup(vm.token.vm,
+                            redirect.is_home_group != 0 ? redirect.slice : tunnel::kAnySlice);
+  const VmSettings& settings = tables_.GetEntry<VmEntry>(vm.slot)->settings.Get();
+  flows_.SetRedirect(id, GetRedirect(host_, settings, redirect.remote_address, redirect.slice));
 }
 
 void HostAgent::HandleMessage(Time now, const AttachedVm& vm, const AttachedHeader& header,

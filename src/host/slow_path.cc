@@ -153,8 +153,8 @@ void SlowPath::AnswerQuery(Time now, const AttachedVm& vm, const AgentEvent& eve
 }
 
 SliceId SlowPath::SelectSlice(const AttachedVm& vm, const FlowId& id, SliceId redirect) const {
-  if (redirect != tunnel::kAnySlice) return redirect;
-  return GetHomeSlice(tables_.host(), GetEntry(vm).settings.Get(), GetRemote(id.tuple).address);
+  return host::SelectSlice(tables_.host(), GetEntry(vm).settings.Get(), GetRemote(id.tuple).address,
+                           redirect);
 }
 
 }  // namespace shardnat::host

@@ -248,6 +248,10 @@ absl::StatusOr<json> EvaluateRoute(OperatorClient& client, const ClusterStatus& 
       return result;
     }
   }
+  for (const TracedSlice& group : other_slices) {
+    if (group.trace.at("is_exclusive") == true)
+      return PredictAdmission(client, flow.tenant, group, {});
+  }
   for (const auto& [status, trace] : route) {
     if (trace.is_null())
       return DescribeResult(status, "unknown", nullptr, "the owner did not answer");

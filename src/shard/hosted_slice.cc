@@ -178,6 +178,10 @@ void HostedSlice::ConfirmEmptyAddress(const store::AddressRecord& record) {
   context_.replicas.store.Submit(store::PlanEmptyAddress(record));
 }
 
+void HostedSlice::ConfirmDepartedTenant(const store::TenantRecord& record) {
+  context_.replicas.store.Submit(store::PlanHomeGroupDeparture(record));
+}
+
 void HostedSlice::HandleClusterChange() {
   PassClusterStateToSlice();
   replica_.HandleClusterChange(context_.now);

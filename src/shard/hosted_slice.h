@@ -96,6 +96,7 @@ class HostedSlice final : private slice::SliceOutput {
 
   Duties GetDuties() const { return {replica_.GetRole(), replica_.GetDisposition(context_.now)}; }
   void ConfirmEmptyAddress(const store::AddressRecord& record) override;
+  void ConfirmDepartedTenant(const store::TenantRecord& record) override;
 
   void PassClusterStateToSlice();
   void AnnounceRoute();

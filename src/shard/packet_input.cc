@@ -160,12 +160,12 @@ std::optional<SliceInput> PacketInput::DecodeLookup(const tunnel::SliceMessageHe
   if (filter_.IsBlocked(ipv4::GetDestinationAddress(lookup->packet))) {
     return Drop(ShardDrop::kBlockedDestination);
   }
-  return SliceInput{
-      Kind::kOutboundPacket,
-      {lookup->header.vm, lookup->header.tenant, lookup->header.map_version, header.hop.slice,
-       lookup->route, lookup->route_length, header.lookup_flags, header.hop_count, history,
-       lookup->marks, header.is_split != 0, /*has_credit=*/false, lookup->host_send_time},
-      lookup->packet};
+  return SliceInput{Kind::kOutboundPacket,
+                    {lookup->header.vm, lookup->header.tenant, lookup->header.map_version,
+                     header.hop.slice, lookup->route, lookup->route_length, header.lookup_flags,
+                     header.hop_count, history, lookup->marks, header.is_split != 0,
+                     /*has_credit=*/false, lookup->host_send_time, lookup->group_miss},
+                    lookup->packet};
 }
 
 std::optional<SliceInput> PacketInput::AnswerHostMessage(Time now, Bytes datagram,

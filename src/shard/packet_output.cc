@@ -101,7 +101,8 @@ void PacketOutput::SendToSlice(Time now, const SliceInput& input, std::optional<
                                   packet.route,
                                   packet.route_length,
                                   packet.marks,
-                                  packet.host_send_time},
+                                  packet.host_send_time,
+                                  packet.group_miss},
                                  header);
   // A connection number, a referral or a long route can leave less room than the tunnel's MTU.
   const size_t mtu =

@@ -23,8 +23,10 @@ class AddressPolicy {
   // Returns the time of the next call.
   Time Poll(Time now);
 
+  // Whether this owner has logged all entries of the table, so that a barrier commits them.
+  bool IsRepeated() const { return !repetition_; }
   // Whether every later owner will have all entries that the table has now.
-  bool IsCommitted() const { return !repetition_ && log_.GetCommitIndex() >= last_log_index_; }
+  bool IsCommitted() const { return IsRepeated() && log_.GetCommitIndex() >= last_log_index_; }
 
  private:
   // Each returns whether it has changed the table.

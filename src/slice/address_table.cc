@@ -11,7 +11,7 @@ namespace shardnat::slice {
 namespace {
 
 // Both bound the encoded size of an entry.
-constexpr size_t kMaxFixedEntrySize = 40;
+constexpr size_t kMaxFixedEntrySize = 48;
 constexpr size_t kMaxSizePerAddress = 7;
 constexpr size_t kMaxEntrySize =
     kMaxFixedEntrySize + kMaxSizePerAddress * store::kMaxAddressesPerTenant;
@@ -37,6 +37,7 @@ void EncodeTenantAddresses(TenantId tenant, const store::TenantAddresses& addres
   message.set_tenant(ToNumber(tenant));
   message.set_generation(addresses.generation);
   message.set_map_version(addresses.map_version);
+  if (addresses.home_group) message.set_home_group(ToNumber(*addresses.home_group));
   for (const auto& [address, group] : addresses.usable) {
     message.add_addresses(address.value);
     message.add_groups(ToNumber(group));
@@ -51,6 +52,7 @@ absl::StatusOr<store::TenantAddresses> DecodeTenantAddresses(
                                message.groups_size());
   }
   store::TenantAddresses addresses{message.generation(), message.map_version()};
+  if (message.has_home_group()) addresses.home_group = static_cast<SliceId>(message.home_group());
   for (int index = 0; index < count; ++index) {
     addresses.usable.push_back(
         {{message.addresses(index)}, static_cast<SliceId>(message.groups(index))});
@@ -85,7 +87,7 @@ class AddressTable::Reader : public replication::SnapshotReader {
     } else {
       is_finished_ = ScanMap(table_.tenants_, tenant_cursor_, 1,
                              [&](TenantId tenant, const store::TenantAddresses& addresses) {
-                               EncodeTenantAddresses(tenant, addresses, *record.add_tenants());
+                               table_.AppendTenant(tenant, record);
                                size += kMaxSizePerAddress * addresses.usable.size();
                              });
     }
@@ -126,8 +128,30 @@ bool AddressTable::MergeDrain(Ipv4Address address, Drain drain) {
 
 bool AddressTable::MergeTenant(TenantId tenant, const store::TenantAddresses& addresses) {
   if (addresses.generation <= GetTenant(tenant).generation) return false;
-  tenants_[tenant] = addresses;
+  store::TenantAddresses& entry = tenants_[tenant];
+  if (entry.home_group) --home_group_count_;
+  entry = addresses;
+  if (entry.home_group) ++home_group_count_;
+  exclusive_tenants_.erase(tenant);
+  unsettled_tenants_.erase(tenant);
+  if (entry.home_group == slice_) unsettled_tenants_.insert(tenant);
   return true;
+}
+
+void AddressTable::MergeExclusive(TenantId tenant) {
+  if (unsettled_tenants_.erase(tenant) > 0) exclusive_tenants_.insert(tenant);
+}
+
+void AddressTable::AppendTenant(TenantId tenant, proto::AddressRecord& record) const {
+  proto::TenantAddresses& message = *record.add_tenants();
+  EncodeTenantAddresses(tenant, GetTenant(tenant), message);
+  message.set_is_exclusive(IsExclusive(tenant));
+}
+
+void AddressTable::LogTenant(TenantId tenant, replication::Log& log) const {
+  proto::AddressRecord record;
+  AppendTenant(tenant, record);
+  LogRecord(kAddressRecordType, record, log);
 }
 
 bool AddressTable::AddPrefix(Ipv4Prefix prefix, replication::Log& log) {
@@ -149,10 +173,14 @@ bool AddressTable::SetDrain(Ipv4Address address, Drain drain, replication::Log& 
 bool AddressTable::SetTenant(TenantId tenant, const store::TenantAddresses& addresses,
                              replication::Log& log) {
   if (!MergeTenant(tenant, addresses)) return false;
-  proto::AddressRecord record;
-  EncodeTenantAddresses(tenant, addresses, *record.add_tenants());
-  LogRecord(kAddressRecordType, record, log);
+  LogTenant(tenant, log);
   return true;
+}
+
+void AddressTable::MarkExclusive(TenantId tenant, replication::Log& log) {
+  SHARDNAT_CHECK(unsettled_tenants_.contains(tenant));
+  MergeExclusive(tenant);
+  LogTenant(tenant, log);
 }
 
 absl::Status AddressTable::ApplyRecord(Bytes bytes) {
@@ -167,7 +195,9 @@ absl::Status AddressTable::ApplyRecord(Bytes bytes) {
   }
   for (const proto::TenantAddresses& tenant : record.tenants()) {
     ASSIGN_OR_RETURN(const store::TenantAddresses addresses, DecodeTenantAddresses(tenant));
-    MergeTenant(TenantId{tenant.tenant()}, addresses);
+    const TenantId id{tenant.tenant()};
+    MergeTenant(id, addresses);
+    if (tenant.is_exclusive() && GetTenant(id) == addresses) MergeExclusive(id);
   }
   return absl::OkStatus();
 }

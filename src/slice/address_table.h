@@ -4,6 +4,8 @@
 #include <vector>
 
 #include "absl/container/btree_map.h"
+#include "absl/container/btree_set.h"
+#include "absl/container/flat_hash_set.h"
 #include "absl/status/statusor.h"
 #include "nat/session_table.h"
 #include "replication/replicated_state.h"
@@ -12,6 +14,7 @@
 namespace shardnat::slice {
 
 namespace proto {
+class AddressRecord;
 class TenantAddresses;
 }  // namespace proto
 
@@ -33,7 +36,7 @@ class AddressTable {
   using Drains = absl::btree_map<Ipv4Address, Drain>;
   using Tenants = absl::btree_map<TenantId, store::TenantAddresses>;
 
-  explicit AddressTable(nat::SessionTable& sessions) : sessions_(sessions) {}
+  AddressTable(SliceId slice, nat::SessionTable& sessions) : slice_(slice), sessions_(sessions) {}
 
   bool IsEmpty() const { return added_prefixes_.empty() && drains_.empty() && tenants_.empty(); }
   const std::vector<Ipv4Prefix>& added_prefixes() const { return added_prefixes_; }
@@ -43,11 +46,19 @@ class AddressTable {
   Drain GetDrain(Ipv4Address address) const;
   const store::TenantAddresses& GetTenant(TenantId tenant) const;
   bool HasDedicatedAddresses(TenantId tenant) const { return !GetTenant(tenant).usable.empty(); }
+  // These three are for home_group.h.
+  bool HasHomeGroups() const { return home_group_count_ > 0; }
+  // Whether this slice is the tenant's home group, and no other slice can have a session of it.
+  bool IsExclusive(TenantId tenant) const { return exclusive_tenants_.contains(tenant); }
+  // The other tenants whose home group this slice is.
+  const absl::btree_set<TenantId>& unsettled_tenants() const { return unsettled_tenants_; }
 
   // The owner's changes. Each returns false, and logs nothing, unless its entry is new or newer.
   bool AddPrefix(Ipv4Prefix prefix, replication::Log& log);
   bool SetDrain(Ipv4Address address, Drain drain, replication::Log& log);
   bool SetTenant(TenantId tenant, const store::TenantAddresses& addresses, replication::Log& log);
+  // For an unsettled tenant. It lasts until the tenant's entry is replaced.
+  void MarkExclusive(TenantId tenant, replication::Log& log);
 
   // `bytes` are a log record or a snapshot chunk of kAddressRecordType.
   absl::Status ApplyRecord(Bytes bytes);
@@ -59,11 +70,18 @@ class AddressTable {
   absl::StatusOr<bool> MergePrefix(Ipv4Prefix prefix);
   bool MergeDrain(Ipv4Address address, Drain drain);
   bool MergeTenant(TenantId tenant, const store::TenantAddresses& addresses);
+  void MergeExclusive(TenantId tenant);
+  void AppendTenant(TenantId tenant, proto::AddressRecord& record) const;
+  void LogTenant(TenantId tenant, replication::Log& log) const;
 
+  const SliceId slice_;
   nat::SessionTable& sessions_;
   std::vector<Ipv4Prefix> added_prefixes_;
   Drains drains_;
   Tenants tenants_;
+  size_t home_group_count_ = 0;
+  absl::flat_hash_set<TenantId> exclusive_tenants_;
+  absl::btree_set<TenantId> unsettled_tenants_;
 };
 
 }  // namespace shardnat::slice

@@ -123,7 +123,8 @@ void Admission::CreateSession(Time now, const TransitPacket& packet) {
   if (session == nullptr) {
     if (!processor_.TryReferPacket(now, packet))
       RefuseAfterBarrier(now, packet,
-                         must_refer ? Refusal::kDedicatedPortsExhausted : Refusal::kPortsExhausted);
+                         must_refer || context_.IsDedicated() ? Refusal::kDedicatedPortsExhausted
+                                                              : Refusal::kPortsExhausted);
     return;
   }
   const nat::SessionId id = sessions_.GetId(*session);

@@ -1,6 +1,7 @@
 #include "slice/buddy_packet_path.h"
 
 #include "slice/emitter.h"
+#include "slice/home_group.h"
 #include "slice/packet_path.h"
 
 namespace shardnat::slice {
@@ -28,7 +29,7 @@ std::optional<PacketHeader> PlanRelay(SliceContext& context, const ReplicatedTab
                                       const TransitPacket& packet) {
   if (!packet.IsOutbound() || packet.view.IsInitialSyn() ||
       (packet.header.flags & (kIsReferred | kIsReturned)) != 0 ||
-      packet.header.hop_count >= kMaxHopCount) {
+      packet.header.group_miss == kAwaitsGroupMiss || packet.header.hop_count >= kMaxHopCount) {
     return std::nullopt;
   }
   if (const ReferralTable::Entry* entry = table.referrals().Find(packet.GetFlow())) {
@@ -42,6 +43,9 @@ std::optional<PacketHeader> PlanRelay(SliceContext& context, const ReplicatedTab
                 packet.IsRelayed() ? packet.header.map_version : 0});
   const LookupStep step = PlanLookupStep(context.id, context.map.get(), version_floor,
                                          HolderSummaries(context), packet);
+  if (const auto query = PlanGroupQuery(context.id, table.addresses(), packet, step)) {
+    return query->next_header;
+  }
   if (step.action != LookupAction::kRelay || step.is_repetition) return std::nullopt;
   return step.next_header;
 }

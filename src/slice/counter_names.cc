@@ -50,6 +50,7 @@ std::string_view GetName(Activity activity) {
                                         "reachability_query_answered",
                                         "flow_referred",
                                         "dedicated_flow_referred",
+                                        "tenant_homed",
                                         "referral_returned",
                                         "referral_recovered"};
   static_assert(kNames.size() == ToNumber(Activity::kCount));

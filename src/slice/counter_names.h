@@ -53,6 +53,7 @@ enum class Activity : uint8_t {
   kReachabilityQueryAnswered,
   kFlowReferred,           // To another slice, for lack of a port.
   kDedicatedFlowReferred,  // To a group with an address of its tenant.
+  kTenantHomed,            // A group has started to admit a tenant's flows without referrals.
   kReferralReturned,       // As target, without a session.
   kReferralRecovered,      // After a reset.
   kCount,

@@ -34,7 +34,8 @@ void Emitter::TranslateOutbound(const TransitPacket& packet, const nat::Session&
                                 .inside_port = session.inside_port,
                                 .remote_port = session.remote_port,
                                 .slice = context_.id,
-                                .protocol = ToNumber(session.protocol)});
+                                .protocol = ToNumber(session.protocol),
+                                .is_home_group = table_.addresses().IsExclusive(session.tenant)});
   context_.activity.Add(Activity::kRedirectSent);
 }
 

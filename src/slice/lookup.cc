@@ -30,14 +30,6 @@ LookupStep ReportMiss(PacketHeader next_header) {
   return {LookupAction::kRelay, next_header};
 }
 
-LookupStep ConcludeNoSession(const TransitPacket& packet) {
-  if (packet.IsCopy()) return {LookupAction::kDropCopy};
-  if (packet.CanOpenSession()) return {LookupAction::kAdmit};
-  if (ReadCloseNotice(packet)) return {LookupAction::kAckAfterBarrier};
-  return {CanCauseReset(packet.view) ? LookupAction::kResetAfterBarrier
-                                     : LookupAction::kDropWithoutSession};
-}
-
 LookupStep StartPass(SliceId slice, const placement::PlacementMap& map, MapVersion version_floor,
                      const HolderSummaries& summaries, const TransitPacket& packet,
                      bool is_repetition) {
@@ -80,6 +72,14 @@ LookupStep StartPass(SliceId slice, const placement::PlacementMap& map, MapVersi
 
 }  // namespace
 
+LookupStep ConcludeNoSession(const TransitPacket& packet) {
+  if (packet.IsCopy()) return {LookupAction::kDropCopy};
+  if (packet.CanOpenSession()) return {LookupAction::kAdmit};
+  if (ReadCloseNotice(packet)) return {LookupAction::kAckAfterBarrier};
+  return {CanCauseReset(packet.view) ? LookupAction::kResetAfterBarrier
+                                     : LookupAction::kDropWithoutSession};
+}
+
 LookupStep PlanLookupStep(SliceId slice, const placement::PlacementMap* map,
                           MapVersion version_floor, const HolderSummaries& summaries,
                           const TransitPacket& packet) {
@@ -110,8 +110,7 @@ LookupStep PlanLookupStep(SliceId slice, const placement::PlacementMap* map,
   // The pass has ended at its home.
   if (map->version() < version_floor) return {LookupAction::kWaitForMap};
   const LookupStep step = ConcludeNoSession(packet);
-  if (step.action != LookupAction::kDropWithoutSession && step.action != LookupAction::kDropCopy &&
-      (header.flags & kHasUnconfirmedMiss) != 0) {
+  if (!step.IsDrop() && (header.flags & kHasUnconfirmedMiss) != 0) {
     return StartPass(slice, *map, version_floor, summaries, packet, /*is_repetition=*/true);
   }
   return step;

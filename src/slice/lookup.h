@@ -49,6 +49,16 @@ enum class LookupAction : uint8_t {
 };
 
 struct LookupStep {
+  // For want of a session.
+  bool IsDrop() const {
+    return action == LookupAction::kDropWithoutSession || action == LookupAction::kDropCopy;
+  }
+  // Whether ConcludeNoSession() can return it.
+  bool IsConclusion() const {
+    return IsDrop() || action == LookupAction::kAdmit ||
+           action == LookupAction::kResetAfterBarrier || action == LookupAction::kAckAfterBarrier;
+  }
+
   LookupAction action = LookupAction::kDropWithoutSession;
   PacketHeader next_header;    // For the two relay actions.
   bool is_restart = false;     // The packet's earlier misses were under an older map.
@@ -60,6 +70,9 @@ struct LookupStep {
 LookupStep PlanLookupStep(SliceId slice, const placement::PlacementMap* map,
                           MapVersion version_floor, const HolderSummaries& summaries,
                           const TransitPacket& packet);
+
+// Returns the step for `packet` once its flow is known to have no session.
+LookupStep ConcludeNoSession(const TransitPacket& packet);
 
 // Whether the host sent `packet` to another slice than the one that it has now reached.
 bool NeedsRedirect(const TransitPacket& packet);

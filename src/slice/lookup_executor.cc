@@ -16,6 +16,9 @@ void LookupExecutor::ContinueLookup(Time now, TransitPacket& packet) {
   }
   const LookupStep step = PlanLookupStep(context_.id, context_.map.get(), table_.GetVersionFloor(),
                                          holder_summaries_, packet);
+  if (const std::optional<LookupStep> query = overflow_.PlanHomeGroupQuery(packet, step)) {
+    return TakeLookupStep(now, packet, *query);
+  }
   // Any other step relies on the absence of a referral, which may have been lost.
   const bool has_recovered = table_.referrals().HasRecovered(packet.GetFlow(), context_.map.get());
   if (!has_recovered && step.action != LookupAction::kRelay) {

@@ -32,6 +32,7 @@ Overflow::Overflow(SliceContext& context, Epoch epoch, ReplicatedTable& table,
       sweep_(context, referrals_, log),
       recovery_(context, epoch),
       target_(context, epoch, table, log),
+      home_group_(context, table, log, address_policy),
       last_id_{epoch} {}
 
 void Overflow::HandleMapChange() {
@@ -52,7 +53,7 @@ std::optional<LookupStep> Overflow::PlanReferralStep(Time now, TransitPacket& pa
   if (HasFlag(packet, kIsReferred)) return PlanTargetStep(packet);
   if (HasFlag(packet, kIsReturned)) HandleReturnedPacket(now, packet);
   const ReferralTable::Entry* entry = referrals_.Find(packet.GetFlow());
-  if (entry == nullptr) return std::nullopt;
+  if (entry == nullptr) return home_group_.PlanGroupStep(packet);
   if (HasCurrentMap() && context_.map->FindSlice(entry->referral.slice) == nullptr) {
     referrals_.Remove(packet.GetFlow(), Referral(entry->referral), log_);
     return std::nullopt;
@@ -60,8 +61,20 @@ std::optional<LookupStep> Overflow::PlanReferralStep(Time now, TransitPacket& pa
   return FollowReferral(packet, *entry);
 }
 
+std::optional<LookupStep> Overflow::PlanHomeGroupQuery(const TransitPacket& packet,
+                                                       const LookupStep& step) {
+  const std::optional<LookupStep> query =
+      PlanGroupQuery(context_.id, table_.addresses(), packet, step);
+  // The group has missed under another generation.
+  if (query && packet.header.group_miss != 0) {
+    SendTenantAddresses(query->next_header.slice, packet.header.tenant);
+  }
+  return query;
+}
+
 std::optional<LookupStep> Overflow::PlanStepWithoutPort(Time now, const TransitPacket& packet) {
   if (HasFlag(packet, kIsReferred)) return RevokeAndReturn(packet, kTargetHasNoPort);
+  if (context_.IsDedicated()) return std::nullopt;
   const packet::FlowKey flow = packet.GetFlow();
   SHARDNAT_CHECK(referrals_.IsComplete() && referrals_.Find(flow) == nullptr);
   const std::optional<SliceId> target = ChooseTarget(now, flow);
@@ -173,6 +186,12 @@ bool Overflow::HandleMessage(Time now, SliceId source, Bytes bytes) {
       return true;
     case Message::kTenantAddresses:
       return HandleTenantAddresses(source, message.tenant_addresses());
+    case Message::kTenantsToCheck:
+      AnswerTenantQuery(source, message.tenants_to_check());
+      return true;
+    case Message::kEmptyTenants:
+      home_group_.HandleEmptyTenants(source, message.empty_tenants());
+      return true;
     case Message::BODY_NOT_SET:
       break;
   }
@@ -215,6 +234,14 @@ bool Overflow::HandleTenantAddresses(SliceId source, const proto::TenantAddresse
   return true;
 }
 
+void Overflow::AnswerTenantQuery(SliceId source, const proto::TenantList& query) {
+  if (!target_.CanAnswer()) return;
+  proto::OverflowMessage answer;
+  *answer.mutable_empty_tenants() = home_group_.ListEmptyTenants(query);
+  if (answer.empty_tenants().entries_size() > 0)
+    target_.SendAfterBarrier(source, std::move(answer));
+}
+
 void Overflow::AnswerPortQuery(SliceId source, const proto::PortQuery& query) {
   proto::OverflowMessage message;
   proto::PortReport& report = *message.mutable_port_report();
@@ -250,7 +277,7 @@ Time Overflow::PollRecovery(Time now) {
 }
 
 Time Overflow::Poll(Time now) {
-  const Time deadline = std::min({PollClosure(now), PollRecovery(now)});
+  const Time deadline = std::min({PollClosure(now), PollRecovery(now), home_group_.Poll(now)});
   const nat::PortUsage ports = table_.sessions().ports().GetUsage();
   const bool is_short =
       table_.closure().IsClosed() ||

@@ -4,6 +4,7 @@
 
 #include "slice/address_policy.h"
 #include "slice/group_selector.h"
+#include "slice/home_group.h"
 #include "slice/lookup.h"
 #include "slice/port_directory.h"
 #include "slice/referral_recovery.h"
@@ -27,8 +28,11 @@ class Overflow {
   // The context's map must be no older than the version floor. Returns the time of the next call.
   Time Poll(Time now);
 
-  // `packet` has found no session of its VM. Returns nullopt unless a referral decides its step.
+  // `packet` has found no session of its VM. Returns nullopt unless a referral decides its step, or
+  // this slice as a home group.
   std::optional<LookupStep> PlanReferralStep(Time now, TransitPacket& packet);
+  // See PlanGroupQuery().
+  std::optional<LookupStep> PlanHomeGroupQuery(const TransitPacket& packet, const LookupStep& step);
   // `packet` has passed admission, but this slice has no port for it. Returns nullopt if no slice
   // has one.
   std::optional<LookupStep> PlanStepWithoutPort(Time now, const TransitPacket& packet);
@@ -57,6 +61,7 @@ class Overflow {
   // A referrer and a target that disagree about a tenant's addresses both adopt the newer ones.
   void SendTenantAddresses(SliceId destination, TenantId tenant);
   bool HandleTenantAddresses(SliceId source, const proto::TenantAddresses& message);
+  void AnswerTenantQuery(SliceId source, const proto::TenantList& query);
   void AnswerPortQuery(SliceId source, const proto::PortQuery& query);
   Time PollClosure(Time now);
   Time PollRecovery(Time now);
@@ -71,6 +76,7 @@ class Overflow {
   ReferralSweep sweep_;
   ReferralRecovery recovery_;
   ReferralTarget target_;
+  HomeGroup home_group_;
 
   ReferralId last_id_;
   // Of any bucket. Only then can a drain wait for referred sessions; see HolderScan.

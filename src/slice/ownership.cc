@@ -92,7 +92,7 @@ bool Ownership::HasCurrentMap() const {
 MapVersion Ownership::GetSoleHolderVersion() const {
   const ReferralTable& referrals = table_.referrals();
   const bool is_sole_holder = HasCurrentMap() && !holder_summaries_.HasHolders() &&
-                              referrals.GetCount() == 0 &&
+                              referrals.GetCount() == 0 && !table_.addresses().HasHomeGroups() &&
                               referrals.HasRecovered(context_.map->GetLastRemovalVersion());
   return is_sole_holder ? context_.map->version() : 0;
 }

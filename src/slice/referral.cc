@@ -11,6 +11,7 @@ void SetReferralRoute(SliceId destination, uint8_t flags, const Referral& sender
   header.slice = destination;
   header.flags = flags;
   header.route = {};
+  header.group_miss = 0;  // It would leave a packet less room. A returned one asks again.
   ++header.hop_count;
   auto* cursor = reinterpret_cast<uint8_t*>(header.route.data());
   WriteField(cursor, sender.slice);

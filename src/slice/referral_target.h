@@ -19,16 +19,16 @@ class ReferralTarget {
   void AnswerRecoveryRequest(SliceId referrer, const proto::RecoveryRequest& request);
   void HandleCommit(replication::LogIndex commit_index);
 
+  // A request is ignored otherwise, and its sender repeats it.
+  bool CanAnswer() const;
+  void SendAfterBarrier(SliceId destination, proto::OverflowMessage message);
+
  private:
   struct Answer {
     replication::LogIndex barrier;
     SliceId destination;
     proto::OverflowMessage message;
   };
-
-  // A request is ignored otherwise, and its sender repeats it.
-  bool CanAnswer() const;
-  void SendAfterBarrier(SliceId destination, proto::OverflowMessage message);
 
   SliceContext& context_;
   const Epoch epoch_;

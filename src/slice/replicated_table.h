@@ -95,7 +95,7 @@ class ReplicatedTable : private nat::SessionDelegate {
   ReferralTable referrals_;
   RateBuckets rate_buckets_;
   Closure closure_{context_};
-  AddressTable addresses_{nat_.table()};
+  AddressTable addresses_{context_.id, nat_.table()};
   MapVersion version_floor_ = 0;
   bool holds_slice_ = false;
   std::unique_ptr<replication::SnapshotReader> compaction_;

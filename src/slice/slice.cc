@@ -104,13 +104,11 @@ void Slice::SetTenants(const TenantTable& tenants) {
 
 void Slice::SetAddressRecords(const store::ClusterState& state) {
   AddressRecords& records = context_.address_records;
-  if (records.pools.SharesStorageWith(state.address_pools) &&
-      records.addresses.SharesStorageWith(state.addresses) &&
-      records.tenants.SharesStorageWith(state.tenants)) {
-    return;
-  }
-  records = {state.address_pools, state.addresses, state.tenants};
-  if (ownership_) ownership_->address_policy().HandleClusterChange();
+  const bool has_changed = !records.pools.SharesStorageWith(state.address_pools) ||
+                           !records.addresses.SharesStorageWith(state.addresses) ||
+                           !records.tenants.SharesStorageWith(state.tenants);
+  records = {state.address_pools, state.addresses, state.tenants, state.slices, state.revision};
+  if (has_changed && ownership_) ownership_->address_policy().HandleClusterChange();
 }
 
 void Slice::SetDefaultTimeouts(const nat::IdleTimeouts& timeouts) {
@@ -285,7 +283,9 @@ FlowTrace Slice::TraceFlow(Time now, const packet::FlowKey& flow) const {
                 "a reset or a forced removal has lost referrals, so the slice waits until every "
                 "other slice has a buddy and has listed the sessions that were referred there"};
   }
-  return ownership_->admission().TraceNewFlow(now, flow);
+  FlowTrace trace = ownership_->admission().TraceNewFlow(now, flow);
+  trace.is_exclusive = table_->addresses().IsExclusive(flow.tenant);
+  return trace;
 }
 
 void Slice::StartOwning(Time now, Epoch epoch, replication::OwnershipCause cause,

@@ -11,11 +11,13 @@
 
 namespace shardnat::slice {
 
-// The tables of a store::ClusterState that an AddressPolicy reads.
+// The tables of a store::ClusterState that an AddressPolicy and a HomeGroup read.
 struct AddressRecords {
   store::RecordTable<store::AddressPool> pools;
   store::RecordTable<store::AddressRecord> addresses;
   store::RecordTable<store::TenantRecord> tenants;
+  store::RecordTable<store::SliceRecord> slices;
+  store::Revision revision = 0;
 };
 
 // What the parts of one slice share. It is local to the process and outlives every ownership.

@@ -10,6 +10,7 @@
 #include "placement/placement_map.h"
 #include "slice/transit_packet.h"
 #include "store/address_records.h"
+#include "store/records.h"
 #include "tunnel/close_notice.h"
 
 namespace shardnat::slice {
@@ -77,6 +78,8 @@ class SliceOutput {
   virtual void ReleaseBuckets(MapVersion version, std::span<const placement::Bucket> buckets) = 0;
   // See store::PlanEmptyAddress(). The call is repeated likewise until the record has changed.
   virtual void ConfirmEmptyAddress(const store::AddressRecord& /*record*/) {}
+  // The same for store::PlanHomeGroupDeparture().
+  virtual void ConfirmDepartedTenant(const store::TenantRecord& /*record*/) {}
 };
 
 }  // namespace shardnat::slice

@@ -91,8 +91,9 @@ struct FlowTrace {
   std::optional<SessionInfo> session;
   // The following assume that there is no session and that this slice is the flow's home.
   std::optional<Refusal> refusal;
-  std::string explanation;   // Of `refusal`.
-  bool needs_grant = false;  // The tenant's ledger would decide.
+  std::string explanation;    // Of `refusal`.
+  bool needs_grant = false;   // The tenant's ledger would decide.
+  bool is_exclusive = false;  // See AddressTable::IsExclusive().
 };
 
 }  // namespace shardnat::slice

@@ -24,6 +24,7 @@ struct PacketHeader {
   bool is_split = false;    // The packet is a fragment only because it did not fit in a lookup.
   bool has_credit = false;  // From this worker's fast path. See fastpath::AdmissionCredits.
   tunnel::CoarseTime host_send_time = 0;  // Only with a connection number.
+  uint32_t group_miss = 0;  // See home_group.h. 0 until the packet has been sent to that group.
 };
 
 // A valid, untranslated packet in writable memory.

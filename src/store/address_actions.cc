@@ -111,7 +111,8 @@ absl::StatusOr<Transaction> PlanTenantChange(const ClusterState& state, TenantId
   TenantRecord record = current == nullptr ? TenantRecord{.id = tenant} : *current;
   ++record.generation;
   record.addresses = {.generation = std::max(record.addresses.generation + 1, now_us),
-                      .map_version = placement::GetVersion(state.map)};
+                      .map_version = placement::GetVersion(state.map),
+                      .home_group = record.addresses.home_group};
   RecordTable<AddressRecord> addresses = state.addresses;
   addresses.Put(changed);
   bool has_address = false;
@@ -128,6 +129,7 @@ absl::StatusOr<Transaction> PlanTenantChange(const ClusterState& state, TenantId
         "`shardnat address allocate --tenant {0}`, or release the drained ones",
         ToNumber(tenant));
   }
+  if (!record.addresses.home_group) record.addresses.home_group = record.addresses.FindSoleGroup();
   Transaction transaction;
   for (AddressRecord& address : changed) {
     address.tenant_generation = record.addresses.generation;
@@ -383,6 +385,16 @@ Transaction PlanEmptyAddress(AddressRecord record) {
   Transaction transaction{.conditions = {{GetAddressKey(ToAddress(record.id)), record.revision,
                                           EncodeRecord(record).value}}};
   record.is_emptying = false;
+  ++record.generation;
+  transaction.writes.push_back(EncodeRecord(record));
+  return transaction;
+}
+
+Transaction PlanHomeGroupDeparture(TenantRecord record) {
+  Transaction transaction{
+      .conditions = {{GetTenantKey(record.id), record.revision, EncodeRecord(record).value}}};
+  record.addresses.home_group = record.addresses.FindSoleGroup();
+  ++record.addresses.generation;
   ++record.generation;
   transaction.writes.push_back(EncodeRecord(record));
   return transaction;

@@ -48,5 +48,9 @@ absl::StatusOr<Transaction> PlanAddressDrain(const ClusterState& state, Ipv4Addr
 // Ends a drain or a release, on the condition that the store still has `record`. The caller must
 // have established that its slice has no session on the address, and that no owner can create one.
 Transaction PlanEmptyAddress(AddressRecord record);
+// Replaces the tenant's home group with its sole group, if it has one, on the condition that the
+// store still has `record`. The home group must have committed `record` and found no session of
+// the tenant.
+Transaction PlanHomeGroupDeparture(TenantRecord record);
 
 }  // namespace shardnat::store

@@ -84,6 +84,7 @@ ReplicaId DecodeReplica(const proto::Replica& message) {
 void EncodeTenantAddresses(const TenantAddresses& addresses, proto::TenantAddresses& message) {
   message.set_generation(addresses.generation);
   message.set_map_version(addresses.map_version);
+  if (addresses.home_group) message.set_home_group(ToNumber(*addresses.home_group));
   for (const auto& [address, group] : addresses.usable) {
     message.add_addresses(address.value);
     message.add_groups(ToNumber(group));
@@ -92,6 +93,7 @@ void EncodeTenantAddresses(const TenantAddresses& addresses, proto::TenantAddres
 
 TenantAddresses DecodeTenantAddresses(const proto::TenantAddresses& message) {
   TenantAddresses addresses{message.generation(), message.map_version()};
+  if (message.has_home_group()) addresses.home_group = static_cast<SliceId>(message.home_group());
   for (int index = 0; index < message.addresses_size(); ++index) {
     addresses.usable.push_back(
         {{message.addresses(index)}, static_cast<SliceId>(message.groups(index))});

@@ -3,6 +3,7 @@
 // The store's records other than the slice record. In each, `revision` is that of the key and is
 // not part of the value, and `generation` increases with every write.
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <string>
@@ -97,9 +98,18 @@ struct DedicatedAddress {
 
 // The only addresses that a tenant's new flows may get. Without any, it uses the shared ones.
 struct TenantAddresses {
+  // The group of all `usable` addresses, if there is exactly one.
+  std::optional<SliceId> FindSoleGroup() const {
+    const auto is_elsewhere = [&](const auto& entry) { return entry.group != usable[0].group; };
+    if (usable.empty() || std::ranges::any_of(usable, is_elsewhere)) return std::nullopt;
+    return usable[0].group;
+  }
+
   uint64_t generation = 0;     // Rises like AddressRecord::generation; 0 if it never had any.
   MapVersion map_version = 0;  // A version of the map that has every group of `usable`.
   std::vector<DedicatedAddress> usable{};
+  // It may hold sessions of the tenant that have no referral. See slice/home_group.h.
+  std::optional<SliceId> home_group{};
 
   bool operator==(const TenantAddresses&) const = default;
 };

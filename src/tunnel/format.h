@@ -153,7 +153,9 @@ struct SliceMessageHeader {
   uint8_t route_length_and_marks = 0;  // The length, plus PacketMarks::GetFlags().
   uint8_t lookup_flags = 0;
   uint8_t hop_count = 0;
-  uint8_t is_split = 0;
+  uint8_t is_split : 1 = 0;
+  uint8_t has_group_miss : 1 = 0;
+  uint8_t reserved : 6 = 0;
 };
 static_assert(sizeof(SliceMessageHeader) == 48);
 
@@ -190,7 +192,8 @@ struct Redirect {
   uint16_t remote_port = 0;
   SliceId slice{};
   uint8_t protocol = 0;
-  std::array<uint8_t, 5> reserved{};
+  uint8_t is_home_group = 0;  // If not 0, `slice` has all sessions of the VM's tenant.
+  std::array<uint8_t, 4> reserved{};
 };
 
 // What a next hop has received of one round.

@@ -17,6 +17,7 @@ struct NumberSection {
 Buffer EncodeLookupPrefix(const LookupMessage& lookup, SliceMessageHeader& header) {
   const PacketMarks& marks = lookup.marks;
   header.route_length_and_marks = lookup.route_length | marks.GetFlags();
+  header.has_group_miss = lookup.group_miss != 0;
 
   Buffer prefix;
   const auto append = [&](Bytes bytes) { prefix.insert(prefix.end(), bytes.begin(), bytes.end()); };
@@ -25,6 +26,7 @@ Buffer EncodeLookupPrefix(const LookupMessage& lookup, SliceMessageHeader& heade
   if (marks.connection_number.IsSet()) {
     append(wire::EncodeRecord(NumberSection{marks.connection_number, lookup.host_send_time}));
   }
+  if (lookup.group_miss != 0) append(wire::EncodeRecord(lookup.group_miss));
   return prefix;
 }
 
@@ -33,7 +35,8 @@ std::optional<LookupMessage> DecodeLookup(const SliceMessageHeader& header, Byte
   const uint8_t route_length = flags % PacketMarks::kAnsweredFlag;
   const bool has_number = (flags & PacketMarks::kNumberFlag) != 0;
   const size_t number_offset = sizeof(LookupHeader) + route_length * sizeof(SliceId);
-  const size_t packet_offset = number_offset + (has_number ? sizeof(NumberSection) : 0);
+  const size_t miss_offset = number_offset + (has_number ? sizeof(NumberSection) : 0);
+  const size_t packet_offset = miss_offset + (header.has_group_miss != 0 ? sizeof(uint32_t) : 0);
   if (route_length > kMaxRouteLength || body.size() < packet_offset) return std::nullopt;
 
   const NumberSection section =
@@ -43,6 +46,7 @@ std::optional<LookupMessage> DecodeLookup(const SliceMessageHeader& header, Byte
                        .marks = PacketMarks::FromFlags(flags, section.number),
                        .host_send_time = section.host_send_time,
                        .packet = body.subspan(packet_offset)};
+  if (header.has_group_miss != 0) lookup.group_miss = LoadUnaligned<uint32_t>(&body[miss_offset]);
   std::memcpy(lookup.route.data(), body.data() + sizeof(LookupHeader),
               route_length * sizeof(SliceId));
   return lookup;

@@ -1,8 +1,8 @@
 #pragma once
 
 // The body of a MessageType::kLookup: a LookupHeader, the route, the ConnectionNumber and the
-// host's send time if the packet has a number, and the packet. Its size varies so that the usual
-// lookup stays within kMaxOverhead.
+// host's send time if the packet has a number, `group_miss` unless it is 0, and the packet. Its
+// size varies so that the usual lookup stays within kMaxOverhead.
 
 #include <optional>
 
@@ -16,10 +16,11 @@ struct LookupMessage {
   uint8_t route_length = 0;
   PacketMarks marks;
   CoarseTime host_send_time = 0;  // Only with a connection number.
+  uint32_t group_miss = 0;        // See slice::PacketHeader.
   Bytes packet;
 };
 
-// Returns all of the body before `lookup.packet`. Sets `header.route_length_and_marks`.
+// Returns all of the body before `lookup.packet`. Sets the fields of `header` that describe it.
 Buffer EncodeLookupPrefix(const LookupMessage& lookup, SliceMessageHeader& header);
 
 // Returns nullopt if the untrusted `body` is truncated before its packet, or its route is too long.

@@ -166,7 +166,8 @@ absl::StatusOr<json> TraceFlow(server::ShardServer& node, const json& body) {
                                {"session", trace.session ? ToJson(*trace.session) : json()},
                                {"refusal", trace.refusal ? json(GetName(*trace.refusal)) : json()},
                                {"explanation", trace.explanation},
-                               {"needs_grant", trace.needs_grant}});
+                               {"needs_grant", trace.needs_grant},
+                               {"is_exclusive", trace.is_exclusive}});
   }
   return reply;
 }

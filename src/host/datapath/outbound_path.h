@@ -33,6 +33,19 @@ inline SliceId GetHomeSlice(const HostEntry& host, const VmSettings& vm, Ipv4Add
       uint64_t{be32toh(static_cast<uint32_t>(digest))} * placement.bucket_count >> 32);
 }
 
+// Returns where a packet goes whose flow has `redirect`.
+inline SliceId SelectSlice(const HostEntry& host, const VmSettings& vm, Ipv4Address remote,
+                           SliceId redirect) {
+  if (redirect != tunnel::kAnySlice) return redirect;
+  return vm.home_group != tunnel::kAnySlice ? vm.home_group : GetHomeSlice(host, vm, remote);
+}
+
+// Returns the FlowEntry::redirect of a flow whose session is on `slice`.
+inline SliceId GetRedirect(const HostEntry& host, const VmSettings& vm, Ipv4Address remote,
+                           SliceId slice) {
+  return slice == GetHomeSlice(host, vm, remote) ? tunnel::kAnySlice : slice;
+}
+
 inline void StartHeader(const HostEntry& host, uint64_t now_ns, const VmKey& key, tunnel::Type type,
                         tunnel::AttachedHeader& header) {
   header = {};
@@ -169,9 +182,7 @@ void DecideVmPacket(const PacketContext<Memory>& context) {
   const FlowVerdict& flow = state.flow.verdict;
   state.verdict.flow_hash = HashFlow(context.host, state.flow.packet.id);
   AddressPacket(context, vm,
-                flow.redirect != tunnel::kAnySlice
-                    ? flow.redirect
-                    : GetHomeSlice(context.host, vm, state.head.GetDestination()),
+                SelectSlice(context.host, vm, state.head.GetDestination(), flow.redirect),
                 flow.marks);
 }
 

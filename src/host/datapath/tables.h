@@ -23,7 +23,7 @@ namespace shardnat::host {
 
 // Increment it with every change of the memory or meaning of a table, of a FlowEntry or of an
 // AgentEvent. An agent replaces the tables of another version with empty ones.
-inline constexpr uint32_t kTableVersion = 2;
+inline constexpr uint32_t kTableVersion = 3;
 
 // A value with one writer. A reader sees parts of two values only if it outlasts two writes.
 template <typename Value>
@@ -59,6 +59,8 @@ struct VmSettings {
   VmKey previous;  // Shards deliver under it until they have learned of the current one.
   Ipv4Address address;
   uint32_t share_index = 0;  // Of the FlowShare of `current`.
+  // If set, it replaces the homes of the placement map. See tunnel::Redirect::is_home_group.
+  SliceId home_group = tunnel::kAnySlice;
 };
 
 // A VM's position in its table. See FindVmSlot().
