@@ -109,7 +109,8 @@ struct FlowEntry {
         TakeNextNumber(time);
         follows_close = kind == SynKind::kAfterClose;
       }
-      redirect = tunnel::kAnySlice;
+      // A retransmission can cross the SYN-ACK that has set the redirect.
+      if (kind != SynKind::kRetransmission) redirect = tunnel::kAnySlice;
       return {.connection_number = number, .is_previous_closed = follows_close};
     }
     if (id.IsTcp()) {

@@ -38,8 +38,9 @@ struct FlowCommand {
   FlowPacket packet;
   FlowEntry entry;
   uint64_t now_ns = 0;
-  uint64_t connection_counter = 0;  // See PacketTime.
-  VmSlot vm_slot = kNoVmSlot;       // Whose rates limit an outbound packet.
+  uint64_t connection_counter = 0;           // See PacketTime.
+  VmSlot vm_slot = kNoVmSlot;                // Whose rates limit an outbound packet.
+  SliceId syn_redirect = tunnel::kAnySlice;  // For an inbound SYN: that to its sender.
   uint32_t segment_count = 1;
   uint32_t share_index = 0;  // For a new entry.
   uint32_t revision = 0;
@@ -111,6 +112,11 @@ void TrackOutboundFlow(Memory& memory, const HostEntry& host, FlowCommand& comma
 
 inline void TrackInboundFlow(FlowCommand& command) {
   const tunnel::CoarseTime now = GetPacketTime(command);
+  // A Redirect can be lost, and a deposed replica of the home may still have the session of an
+  // earlier connection on this tuple.
+  if (command.packet.id.IsTcp() && command.entry.tcp.AnswersLastSyn(command.packet.segment)) {
+    command.entry.redirect = command.syn_redirect;
+  }
   if (command.entry.TrackProbeAnswer(command.packet, /*is_outbound=*/false, now)) {
     command.verdict.action = FlowAction::kConsumeProbeAnswer;
   } else if (!command.entry.TrackInbound(command.packet, now)) {

@@ -140,6 +140,10 @@ void DecideDelivery(const PacketContext<Memory>& context, bool is_copy) {
     flow.packet.is_copy = is_copy && !state.head.IsFragment();
     flow.kind = FlowCommand::Kind::kTrackInbound;
     flow.now_ns = state.now_ns;
+    if (flow.packet.segment.HasFlag(packet::tcp::kSyn)) {
+      flow.syn_redirect = GetRedirect(context.host, vm->settings.Get(), state.head.GetSource(),
+                                      state.header.hop.slice);
+    }
     context.memory.RunFlowCommand(flow);
     if (flow.verdict.action == FlowAction::kFailed) return context.Drop(HostDrop::kDataPathFailed);
     if (!flow.verdict.has_entry && context.host.settings.is_importing) {

@@ -71,6 +71,12 @@ class TcpConnection {
     return is_closed ? SynKind::kAfterClose : SynKind::kNew;
   }
 
+  // Whether the inbound `segment` is a SYN-ACK for the VM's latest SYN.
+  bool AnswersLastSyn(const TcpSegment& segment) const {
+    return has_syn_ && segment.HasFlag(packet::tcp::kSyn) && segment.HasFlag(packet::tcp::kAck) &&
+           segment.ack - syn_sequence_ - 1 <= syn_data_size_;
+  }
+
   // For any other segment from the VM.
   void TrackOutbound(const TcpSegment& segment, bool is_after_pause) {
     is_in_ack_run_ = false;
