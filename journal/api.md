@@ -48,4 +48,4 @@ Its OpenSSL preferred the curve P-384, whose key exchange took 1.5 ms against 0.
 | The same | 2,000, 40,000 | 8 ms | p99 110, 116 and 111 ms; at most 174 ms |
 
 I had expected etcd to be the limit. It needs under 4 ms for each attach; a profile had 80% of the API's time in libcrypto, half of that on the listener's one thread.
-A real host's work (a device, an fsync and a shard's answer) is not in these times, and a takeover during the load was not measured.
+A real host's work (a device, an fsync and a shard's answer) is not in these times.

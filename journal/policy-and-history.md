@@ -40,3 +40,5 @@ The first search by time missed a session that had started 50 ms before `--to`: 
 ## The API's fuzzer
 
 Its first run, 1.7 million inputs, found nothing, and its corpus showed why: no input had spelled a route (305 edges). The first byte now picks the route.
+
+With that, 5 minutes under libFuzzer found nothing: 1.2 million inputs and 2,421 edges. Nor did the fuzzers of usage files (1.9 million, 1,875) and close notices (250,000, 5,054).

@@ -55,4 +55,8 @@ A full hour takes 35 MB and 1.3 s to merge. Encoding a minute takes 11 ms every 
 ## What went wrong
 
 - With a crashed shard, each page of the cursor waited 2 s for it, so a minute's 40 pages took longer than a minute. A shard without a replica now gets 400 ms.
+- Removing a shard and then its partner lost the files that no third shard had pulled yet, and no query showed a gap. `shard remove` now compares inventories. It waits *before* its transaction,
+  because operators stop a removed shard at once, and that transaction depends on the members that have the copies, so that two removals cannot rely on each other.
+- The seeds' checker bounds the counts by the network's datagrams. Its first version failed 6% of the seeds, all wrongly: a killed process's XDP program counts into tables that the simulator discards,
+  a router rewrites a duplicate's header, and a buddy can translate its own copy of a packet that it has relayed.
 - The HTTP client refused responses over 64 MiB. With 64-bit VM ids, an hour's file in base64 would have exceeded that, and could never have been copied.

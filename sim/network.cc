@@ -151,7 +151,9 @@ void Network::SendDatagram(Node from, Endpoint source, Endpoint destination, Byt
       .from = from, .to = socket->node, .datagram = buffer, .source_port = source.port};
   SendMessage(message, [this, socket, source, send_time = world_.now() - send_delay,
                         buffer = std::move(buffer)]() mutable {
-    if (arrival_observer_) arrival_observer_(socket->node, buffer, world_.now() - send_time);
+    for (const ArrivalObserver& observer : arrival_observers_) {
+      observer(socket->node, buffer, world_.now() - send_time);
+    }
     socket->receiver(source, std::move(buffer));
   });
 }

@@ -90,7 +90,9 @@ class Network {
   void SendDatagram(Node from, Endpoint source, Endpoint destination, Bytes datagram,
                     Duration send_delay = 0s);
   // `observer` gets each datagram on arrival, with its delay including `send_delay`.
-  void SetArrivalObserver(ArrivalObserver observer) { arrival_observer_ = std::move(observer); }
+  void AddArrivalObserver(ArrivalObserver observer) {
+    arrival_observers_.push_back(std::move(observer));
+  }
   // `observer` gets each datagram when it is sent. One that a rule holds counts as lost.
   void SetSendObserver(SendObserver observer) { send_observer_ = std::move(observer); }
   // For a plain packet between a node and kUpstream, the border router. Only the loss of a rule
@@ -119,7 +121,7 @@ class Network {
 
   World& world_;
   Impairment baseline_;
-  ArrivalObserver arrival_observer_;
+  std::vector<ArrivalObserver> arrival_observers_;
   SendObserver send_observer_;
   std::map<RuleId, Rule> rules_;
   uint64_t next_rule_number_ = 0;

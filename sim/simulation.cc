@@ -29,7 +29,7 @@ Simulation::Simulation(const Options& options)
       traffic_(*this, cluster_, safety_checker_, GetGuaranteedTimeouts(options),
                options.shard.link.max_packet_age),
       replica_checker_(*this, cluster_, traffic_) {
-  network_.SetArrivalObserver(
+  network_.AddArrivalObserver(
       std::bind_front(&TransitChecker::RecordDatagram, &cluster_.transit_checker()));
   network_.SetSendObserver(std::bind_front(&StrandedPackets::RecordDatagram, &stranded_packets_));
   traffic_.SetAdmissionHandler([this](const Flow& flow) {

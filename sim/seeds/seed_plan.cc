@@ -78,6 +78,7 @@ SeedPlan DrawSeedPlan(uint64_t seed) {
   plan.has_restarts = seed >= 2 * kFirstAddressSeed;
   plan.changes_addresses = seed / kFirstAddressSeed % 2 == 1;
   if (seed >= 4 * kFirstAddressSeed) DrawLongLease(random, plan);
+  plan.changes_policy = seed >= 6 * kFirstAddressSeed;
   return plan;
 }
 

@@ -11,7 +11,7 @@ inline constexpr TenantId kUnlimitedTenant{2};
 
 // The seeds from this one on also add, allocate, release and drain addresses. Those from twice
 // this number on restart processes instead, and those from three times it do both. From four
-// times it on, the last two kinds repeat with a long lease.
+// times it on, the last two kinds repeat with a long lease, and from six times also with rules.
 inline constexpr uint64_t kFirstAddressSeed = 1'000'000'000;
 
 // The part of a seed's run that is drawn before it starts.
@@ -32,6 +32,7 @@ struct SeedPlan {
   bool expires_all_sessions = false;
   std::optional<uint64_t> session_cap;  // Of kCappedTenant.
   bool changes_addresses = false;
+  bool changes_policy = false;
   int fault_count = 0;
   Duration mean_flow_interval{};
 };

@@ -6,7 +6,9 @@
 #include "sim/seeds/address_operator.h"
 #include "sim/seeds/fault_injector.h"
 #include "sim/seeds/lasting_faults.h"
+#include "sim/seeds/policy_operator.h"
 #include "sim/seeds/random_operator.h"
+#include "sim/seeds/usage_checker.h"
 #include "sim/seeds/workload.h"
 
 namespace shardnat::sim {
@@ -41,10 +43,12 @@ class SeedRun {
     ExcuseExpectedRefusals();
     ScheduleInvariantChecks();
     if (plan_.changes_addresses) address_operator_.emplace(simulation_);
+    if (plan_.changes_policy) policy_operator_.emplace(simulation_, deliveries_);
     simulation_.RunFor(DrawDuration(random_, 0s, 500ms));
     for (int index = 0; index < plan_.fault_count && IsPassing(); ++index) {
       operator_.MakeChanges();
       if (address_operator_) address_operator_->MakeChanges();
+      if (policy_operator_) policy_operator_->MakeChange();
       workload_.OpenBurst();
       simulation_.RunFor(DrawDuration(random_, 0s, 2ms));
       plan_.has_single_faults ? RunSingleFault() : StartOverlappingFault();
@@ -54,6 +58,7 @@ class SeedRun {
     simulation_.RunFor(DrawDuration(random_, 0s, 1500ms));
     if (IsPassing()) HealCluster();
     if (IsPassing()) AuditFlows(Side::kServer);
+    if (policy_operator_) policy_operator_->RemoveRule();
     if (IsPassing()) AuditFlows(Side::kVm);
     if (plan_.has_single_faults) {
       deliveries_.CheckDeliveries();
@@ -70,6 +75,7 @@ class SeedRun {
     deliveries_.CheckRefusalCount(simulation_.cluster().GetCounters(kAllShards));
     deliveries_.CheckRefusalsPerFlow(simulation_.cluster().refused_flows());
     if (IsPassing()) InjectLastingFaults();
+    usage_checker_.CheckCounts();
     return {simulation_.violations(), CollectCounters()};
   }
 
@@ -330,6 +336,8 @@ class SeedRun {
   DeliveryChecker deliveries_;
   RandomOperator operator_;
   std::optional<AddressOperator> address_operator_;
+  std::optional<PolicyOperator> policy_operator_;
+  UsageChecker usage_checker_{simulation_};
   FaultInjector injector_;
   Workload workload_;
   Time last_outage_end_;
@@ -375,6 +383,7 @@ CounterMap SelectRarePaths(const CounterMap& counters, uint64_t first_seed) {
                                     "sim.isolated_hosts",
                                     "sim.lost_hosts",
                                     "sim.packets_lost_at_failures",
+                                    "sim.required_usage_bytes",
                                     "router.frames_replayed",
                                     "router.next_hop_failures",
                                     "shard.dropped.worker_queue_full"};
@@ -382,12 +391,16 @@ CounterMap SelectRarePaths(const CounterMap& counters, uint64_t first_seed) {
     names = {"shard.takeover",          "shard.slice_reset",
              "shard.referral_returned", "shard.refused.dedicated_ports_exhausted",
              "sim.dedicated_flows",     "sim.emptied_addresses",
-             "sim.address_reuses",      "sim.store_replacements"};
+             "sim.address_reuses",      "shard.tenant_homed",
+             "sim.store_replacements"};
   }
   if (first_seed >= 2 * kFirstAddressSeed) {
     names = {"shard.takeover", "shard.resumption", "sim.restarted_processes", "sim.port_reuses"};
   }
   if (first_seed >= 4 * kFirstAddressSeed) names.emplace_back("sim.long_outages");
+  if (first_seed >= 6 * kFirstAddressSeed) {
+    names.insert(names.end(), {"shard.refused.policy_denied", "sim.denied_flows"});
+  }
   CounterMap rare_paths;
   for (const std::string& name : names) {
     rare_paths[name] = counters.contains(name) ? counters.at(name) : 0;
