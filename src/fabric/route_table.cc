@@ -120,6 +120,7 @@ void RouteTable::ExpireAnnouncers(Time now) {
 
 Time RouteTable::Update(Time now) {
   deadline_ = kNever;
+  DetectCongestion();
   ExpireAnnouncers(now);
   unhealthy_route_count_ = 0;
   has_failing_route_ = false;
@@ -159,6 +160,16 @@ Time RouteTable::Update(Time now) {
 bool RouteTable::HasPassed(Time now, Time time) {
   if (time > now) deadline_ = std::min(deadline_, time);
   return time <= now;
+}
+
+// A degraded owner's traffic would saturate its buddy, whose traffic would then move on in turn.
+void RouteTable::DetectCongestion() {
+  int degraded_count = 0;
+  for (const auto& [index, next_hop] : next_hops_.GetNextHops()) {
+    degraded_count +=
+        !next_hop.identity.is_router && next_hops_.GetState(index).health == PathHealth::kDegraded;
+  }
+  is_congested_ = degraded_count > (is_congested_ ? 0 : 1);
 }
 
 Route RouteTable::UpdateNextHop(Time now, Slice& slice) {
@@ -248,10 +259,10 @@ const RouteTable::Announcement* RouteTable::FindBestRoute(
     const Slice& slice, std::optional<NextHopIndex> avoided) const {
   const auto get_rank = [&](const Announcement& announcement) {
     const tunnel::NextHopState state = next_hops_.GetState(announcement.route.next_hop);
-    return std::tuple(state.IsUp(), state.only_translates,
-                      announcement.has_link && !state.only_translates, announcement.version,
-                      state.health, announcement.route.next_hop != avoided,
-                      announcement.role == RouteRole::kOwner);
+    return std::tuple(
+        state.IsUp(), state.only_translates, announcement.has_link && !state.only_translates,
+        announcement.version, is_congested_ || state.health == PathHealth::kHealthy,
+        announcement.route.next_hop != avoided, announcement.role == RouteRole::kOwner);
   };
   const Announcement* best = nullptr;
   for (const Announcement& announcement : slice.announcements) {

@@ -111,6 +111,7 @@ class RouteTable {
   // Whether `time` has passed. If not, Update() is due by then.
   bool HasPassed(Time now, Time time);
   // Returns the chosen route, which may have no next hop.
+  void DetectCongestion();
   Route UpdateNextHop(Time now, Slice& slice);
   Route MakeRoute(const Slice& slice, const Announcement& announcement) const;
   bool IsBetterThanDegradedRoutes(const tunnel::NextHopState& router) const;
@@ -135,6 +136,9 @@ class RouteTable {
   uint64_t route_change_count_ = 0;
   uint8_t unhealthy_route_count_ = 0;
   bool has_failing_route_ = false;
+  // From the time when the paths to two shards are degraded until none is. Meanwhile no traffic
+  // goes to a buddy only because its path is healthier. See journal/saturated-network.md.
+  bool is_congested_ = false;
 };
 
 }  // namespace shardnat::fabric

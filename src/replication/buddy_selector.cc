@@ -83,9 +83,11 @@ std::optional<store::ReplicaId> BuddySelector::FindReplacement(Time now, Time se
   return step > 0 ? degraded_candidate : std::nullopt;
 }
 
-std::optional<store::ReplicaId> BuddySelector::FindFailbackTarget(Time now) {
-  if (!native_replica_ || !HasPassedHoldDown(now, *native_replica_)) return std::nullopt;
-  return native_replica_;
+std::optional<store::ReplicaId> BuddySelector::FindFailbackTarget(Time now, bool has_hold_down) {
+  if (!native_replica_) return std::nullopt;
+  const bool is_ready =
+      HasPassedHoldDown(now, *native_replica_) || (!has_hold_down && IsHealthy(*native_replica_));
+  return is_ready ? native_replica_ : std::nullopt;
 }
 
 std::optional<store::ReplicaId> BuddySelector::FindBetterBuddy(Time now) {

@@ -32,10 +32,15 @@ class BuddySelector {
   std::optional<store::ReplicaId> FindReplacement(Time now, Time search_start,
                                                   const Requirement& requirement);
 
+  // Whether `replica` is the current process of the slice's native shard, and that is active.
+  bool IsNativeReplica(std::optional<store::ReplicaId> replica) const {
+    return replica && replica == native_replica_;
+  }
+
   // The two methods below time the hold-down, so they must be called regularly.
 
-  // Returns the slice's native shard if it is active and past its hold-down.
-  std::optional<store::ReplicaId> FindFailbackTarget(Time now);
+  // Returns the slice's native shard if it is active, reachable and past any hold-down.
+  std::optional<store::ReplicaId> FindFailbackTarget(Time now, bool has_hold_down);
   // Returns a candidate that ranks above the buddy and is past its hold-down. The first choice has
   // no hold-down unless it has failed before.
   std::optional<store::ReplicaId> FindBetterBuddy(Time now);

@@ -8,6 +8,7 @@
 #include "base/counters.h"
 #include "base/ids.h"
 #include "base/node_core.h"
+#include "replication/displacement_monitor.h"
 #include "replication/settings.h"
 #include "replication/uplink_report.h"
 #include "store/cluster_state.h"
@@ -19,7 +20,8 @@ inline constexpr size_t kMaxMessageSize = 1260;
 
 struct PeerLink {
   bool is_up = false;
-  bool is_degraded = false;  // Lossy or slow.
+  bool is_degraded =
+      false;  // Lossy or slow, unless most of this worker's links to routers are too.
   bool has_version_mismatch = false;
   Incarnation incarnation = 0;  // Of the last handshake; 0 before the first.
   UplinkReport uplink{};
@@ -42,6 +44,8 @@ class Environment {
   virtual PeerLink GetPeerLink(SliceId slice, ShardId shard) = 0;
 
   virtual Health GetHealth() const = 0;
+  // Whether a path that every slice needs is dead. If not, too much traffic can explain any health.
+  virtual bool IsCutOff() const { return GetHealth() == Health::kUnusable; }
   // Whether the worker's tables take more sessions, besides those that are in transit to it.
   virtual bool HasTableRoom() const { return true; }
   virtual UplinkReport GetUplinkReport() const = 0;
@@ -84,6 +88,7 @@ struct Context {
   EventSink& events;
   Counters<Counter> counters;
   Time last_deposition_time = Time::min();  // When one of them last lost its slice by a takeover.
+  DisplacementMonitor displacements;
   // The snapshots in progress, which share the worker's bounds.
   uint32_t incoming_snapshot_count = 0;
   uint32_t outgoing_snapshot_count = 0;

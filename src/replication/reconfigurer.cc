@@ -97,20 +97,39 @@ bool Reconfigurer::ShouldYieldToBuddy(Time now) {
                             (buddy_eligibility_ >= own_eligibility_ ||
                              context_.environment.GetHealth() == Health::kUnusable);
   unhealthy_since_ = is_unhealthy ? std::min(unhealthy_since_, now) : kNever;
+  cut_off_since_ = context_.environment.IsCutOff() ? std::min(cut_off_since_, now) : kNever;
   // The buddy's health must be recent, because it may have failed in the same way since.
-  return is_unhealthy && buddy->last_ack_time() >= unhealthy_since_ + kImpairmentTimeout &&
+  return is_unhealthy && buddy->last_ack_time() >= unhealthy_since_ + GetYieldDelay(now) &&
          IsBuddyLinkUp() && log_.GetProtection(now) != Protection::kBuddyRestarted;
+}
+
+// If displaced slices have saturated this worker's paths, they would saturate the next owner's too.
+// So they first get the time to return to their native shards, and then leave before the native
+// ones.
+Duration Reconfigurer::GetYieldDelay(Time now) const {
+  const store::SliceRecord& record = records_.record();
+  const Duration hold_down = context_.settings.hold_down;
+  if (cut_off_since_ <= now - kImpairmentTimeout || selector_.IsNativeReplica(record.buddy) ||
+      !context_.displacements.WasSliceDisplacedSince(unhealthy_since_ - hold_down)) {
+    return kImpairmentTimeout;
+  }
+  const bool is_native = !record.IsGroup() && record.native_shard == context_.self.shard;
+  return std::max(kImpairmentTimeout, is_native ? hold_down : hold_down / 2);
 }
 
 Time Reconfigurer::ReconfigureReplicas(Time now) {
   const Reason reason = AssessBuddy(now);
   search_start_ = reason == Reason::kNone ? kNever : std::min(search_start_, now);
-  const std::optional<store::ReplicaId> failback_target = selector_.FindFailbackTarget(now);
+  const bool may_be_saturated =
+      cut_off_since_ == kNever &&
+      (unhealthy_since_ != kNever || context_.environment.GetHealth() != Health::kHealthy);
+  const std::optional<store::ReplicaId> failback_target =
+      selector_.FindFailbackTarget(now, /*has_hold_down=*/!may_be_saturated);
   std::optional<store::ReplicaId> preferred_buddy =
       failback_target ? failback_target : FindPreferredBuddy(now);
   // It would replace the buddy that is about to get the slice, and need be no healthier than this
   // worker.
-  if (unhealthy_since_ != kNever) preferred_buddy.reset();
+  if (unhealthy_since_ != kNever && !(failback_target && may_be_saturated)) preferred_buddy.reset();
 
   if (log_.learner() != nullptr) DriveLearner(now, reason, preferred_buddy);
   const bool should_hand_off = log_.learner() == nullptr && ShouldHandOff(now, failback_target);

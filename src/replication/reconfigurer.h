@@ -39,6 +39,7 @@ class Reconfigurer {
   void DriveLearner(Time now, Reason reason, std::optional<store::ReplicaId> preferred_buddy);
   bool ShouldHandOff(Time now, std::optional<store::ReplicaId> failback_target) const;
   bool ShouldYieldToBuddy(Time now);
+  Duration GetYieldDelay(Time now) const;
   void DriveHandoff(Time now);
   void SubmitHandoff(Time now);
   void UpdateRecordedLeases(Time now);
@@ -63,6 +64,7 @@ class Reconfigurer {
   Time liveness_proof_time_ = kNever;
   uint64_t generation_before_proofs_ = 0;
   Time lease_update_time_ = kNever;  // While the record needs one.
+  Time cut_off_since_ = kNever;
   Time yield_start_ = kNever;
   Time search_start_ = kNever;
   Time preparation_deadline_ = kNever;  // Of the handoff in progress.

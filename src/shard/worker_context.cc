@@ -59,7 +59,7 @@ replication::PeerLink WorkerContext::GetPeerLink(SliceId slice, ShardId shard) {
   const wire::Link* link = UsePeerLink(slice, shard);
   if (link == nullptr) return {};
   return {.is_up = link->IsUp(),
-          .is_degraded = link->IsDegraded(),
+          .is_degraded = link->IsDegraded() && !announcer.AreMostLinksUnhealthy(),
           .has_version_mismatch =
               !link->IsUp() && link->GetStatus().state == wire::LinkState::kVersionMismatch,
           .incarnation = link->GetPeerIncarnation(),
@@ -75,10 +75,14 @@ bool WorkerContext::MayTranslate(SliceId slice) const {
 
 replication::Health WorkerContext::GetHealth() const {
   using replication::Health;
-  const size_t healthy_count = announcer.GetHealthyLinkCount();
-  if (healthy_count == 0 && !config.slice_addresses) return Health::kUnusable;
+  if (announcer.GetHealthyLinkCount() == 0 && !config.slice_addresses) return Health::kUnusable;
   return std::min(data_path.GetOutputHealth(),
-                  2 * healthy_count < config.routers.size() ? Health::kImpaired : Health::kHealthy);
+                  announcer.AreMostLinksUnhealthy() ? Health::kImpaired : Health::kHealthy);
+}
+
+bool WorkerContext::IsCutOff() const {
+  return data_path.GetOutputHealth() == replication::Health::kUnusable ||
+         (!config.slice_addresses && !announcer.IsAnyLinkUp());
 }
 
 }  // namespace shardnat::shard

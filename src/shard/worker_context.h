@@ -41,6 +41,7 @@ struct WorkerContext final : replication::Environment {
   void SendToPeer(SliceId slice, ShardId shard, Bytes message) override;
   replication::PeerLink GetPeerLink(SliceId slice, ShardId shard) override;
   replication::Health GetHealth() const override;
+  bool IsCutOff() const override;
   bool HasTableRoom() const override { return data_path.HasTableRoom(); }
   replication::UplinkReport GetUplinkReport() const override { return uplink_report; }
   bool MayBeCutFromHost() const override {

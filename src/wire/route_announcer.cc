@@ -64,6 +64,10 @@ size_t RouteAnnouncer::GetHealthyLinkCount() const {
   });
 }
 
+bool RouteAnnouncer::IsAnyLinkUp() const {
+  return std::ranges::any_of(routers_, [](const Router& router) { return router.link->IsUp(); });
+}
+
 bool RouteAnnouncer::HasReadyRouter() const {
   return std::ranges::any_of(routers_,
                              [](const Router& router) { return router.state.route_count > 0; });

@@ -36,6 +36,8 @@ class RouteAnnouncer {
 
   // The links that are up and not degraded.
   size_t GetHealthyLinkCount() const;
+  bool AreMostLinksUnhealthy() const { return 2 * GetHealthyLinkCount() < routers_.size(); }
+  bool IsAnyLinkUp() const;
   bool HasReadyRouter() const;
 
   // Returns the tunnel endpoint of one of the best routers, or nullopt if none has ever answered. A
