@@ -80,6 +80,19 @@ The socket answered it with a RST, after which the VM's conntrack let the SYN-AC
 
 It does not help if the SYN-ACK has passed the host before the guest has answered the probe, which needs a server that is closer than the guest's own delay.
 
+## A host that has lost its table
+
+After a reboot no entry remains, so each session of the host's VMs stayed until its idle timeout, even after its server had closed.
+
+| Option | Result |
+|---|---|
+| A new boot id ends the VMs' sessions | Resets the idle connections of a guest that was saved to disk, or kept across a kexec. It looks the same to the host, and is attached by the same command |
+| The shards list those sessions, and the host probes each | Nobody has their numbers. A NAT at each end answers wrong numbers with a RST, which is how the [keepalives](bug-keepalives-break-live-connections.md) failed |
+| **The server's next segment creates an entry, whose numbers serve only for probes** | Chosen |
+
+The VM's ACK replaces those numbers, and only the server's RST closes. That ends every connection whose server closes, retransmits or sends a keepalive.
+An idle server's connection still needs `vm detach`, because only the operator knows that the VM has restarted.
+
 ## Churn
 
 A model tester's workload, on four VMs: plain, lossy, masquerading, and behind a stateful firewall. Leftovers are counted 4 to 5 minutes after the last close.

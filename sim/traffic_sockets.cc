@@ -1,5 +1,6 @@
 // The part of Traffic that follows when each endpoint's socket ends.
 
+#include "absl/container/flat_hash_set.h"
 #include "base/check.h"
 #include "packet/responses.h"
 #include "sim/traffic.h"
@@ -37,9 +38,14 @@ void Traffic::LoseHostEntries(VmId vm, bool restarts_vm) {
 
 std::vector<const Flow*> Traffic::ListDeadFlows() const {
   std::vector<const Flow*> dead_flows;
+  absl::flat_hash_set<std::pair<VmId, packet::FlowKey>> untracked_tuples;
   for (const Flow& flow : flows_) {
     const Connection& connection = connections_[flow.index];
-    if (connection.is_dead && !connection.has_lost_entry && !IsTupleReused(flow)) {
+    // A connect that reaches no server may leave the session of the tuple's last connection.
+    if (flow.public_endpoint) untracked_tuples.erase({flow.vm, flow.key});
+    if (connection.has_lost_entry) untracked_tuples.emplace(flow.vm, flow.key);
+    if (connection.is_dead && !untracked_tuples.contains({flow.vm, flow.key}) &&
+        !IsTupleReused(flow)) {
       dead_flows.push_back(&flow);
     }
   }

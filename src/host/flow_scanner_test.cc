@@ -263,6 +263,42 @@ TEST_F(FlowScannerTest, ResetThatNoEndpointContradictsCountsAfterFourProbes) {
   EXPECT_EQ(remote_probes_.size(), 3);
 }
 
+TEST_F(FlowScannerTest, ServersSegmentOfAConnectionWithoutAnEntryStartsProbes) {
+  vm_answer_ = kVmReset;
+  remote_answer_ = kRemoteReset;
+  DeliverSegment({500, 501, 100, 0, tcp::kFin | tcp::kAck});
+  SendSegment(kVmReset);
+  const CloseNotice notice = RunFor(20s).at(0);
+  EXPECT_EQ(std::tie(remote_probes_.at(0).sequence, remote_probes_[0].ack), std::tuple(99U, 500U));
+  EXPECT_GT(SendSyn().connection_number, notice.connection_number);
+}
+
+// The segment may be stale or forged, and the VM's RSTs those of a NAT.
+TEST_F(FlowScannerTest, ConnectionWithoutAnEntryEndsOnlyAtTheServersReset) {
+  for (const auto& vm_answer : {std::optional<TcpSegment>(), std::optional(kVmReset)}) {
+    for (const auto& remote_answer : {std::optional<TcpSegment>(), std::optional(kRemoteAck)}) {
+      vm_answer_ = vm_answer;
+      remote_answer_ = remote_answer;
+      for (const uint8_t flags : {tcp::kAck, uint8_t{tcp::kRst | tcp::kAck}}) {
+        DeliverSegment({500, 500, 100, 0, flags});
+        SendSegment(kVmReset);
+      }
+      EXPECT_TRUE(RunFor(700s).empty());
+    }
+  }
+}
+
+TEST_F(FlowScannerTest, VmsAckReplacesTheNumbersOfASegmentWithoutAnEntry) {
+  DeliverSegment({900'000'500, 900'000'500, 900'000'100, 0, tcp::kAck});
+  vm_answer_ = {100, 100, 500, 0, tcp::kAck};
+  EXPECT_TRUE(RunFor(100s).empty());
+  EXPECT_EQ(vm_probes_.size(), 1);
+  DeliverSegment(kRemoteAck);
+  DeliverSegment(kRemoteReset);
+  vm_answer_ = kVmReset;
+  EXPECT_FALSE(RunFor(50s).empty());
+}
+
 TEST_F(FlowScannerTest, CloseWithTwoFinsNeedsNoProbe) {
   OpenAndHalfCloseConnection();
   DeliverSegment({500, 501, 101, 0, tcp::kFin | tcp::kAck});

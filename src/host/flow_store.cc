@@ -22,8 +22,11 @@ FlowVerdict FlowStore::TrackOutbound(const FlowPacket& packet, PacketTime time) 
 }
 
 FlowVerdict FlowStore::TrackInbound(Time now, const FlowPacket& packet) {
-  return RunCommand(
-      {.packet = packet, .now_ns = ToNanoseconds(now), .kind = FlowCommand::Kind::kTrackInbound});
+  return RunCommand({.packet = packet,
+                     .now_ns = ToNanoseconds(now),
+                     .connection_counter = tunnel::ToConnectionCounter(ToNanoseconds(now)),
+                     .share_index = GetAttachment(packet.id.attachment).share_index,
+                     .kind = FlowCommand::Kind::kTrackInbound});
 }
 
 std::optional<FlowSnapshot> FlowStore::FindEntry(const FlowId& id) const {

@@ -458,6 +458,9 @@ TEST_F(HostAgentTest, CapturedDeliveryExpiresWhetherTheShardSendsIdlesOrReboots)
   EXPECT_FALSE(IsDelivered(late));
   RunFor(400ms);
   EXPECT_FALSE(IsDelivered(captured));
+  keeps_tables_ = true;
+  StartAgent();
+  EXPECT_FALSE(IsDelivered(captured));
 
   ++tables_.shard().settings.incarnation_low_bits;
   const Time host_time = std::exchange(now_, Time(1s));

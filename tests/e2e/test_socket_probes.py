@@ -137,6 +137,26 @@ def test_stale_segment_that_crosses_a_syn_breaks_no_masqueraded_connection(start
     assert client.recv(1) == b""
 
 
+def test_connection_that_ended_with_its_host_loses_its_session_once_its_server_sends(start_cluster):
+    cluster = start_cluster(shards=2, hosts=1, settings=SETTINGS)
+    pairs = [connect_pair(cluster, server_port=7000 + index) for index in range(5)]
+    for pair in pairs:
+        assert_delivery(*pair)
+    cluster.crash_node("host-0")
+    for client, _ in pairs[:3]:  # As in a restart of the VM.
+        client.setsockopt(socket.IPPROTO_TCP, TCP_REPAIR, 1)
+        client.close()
+    cluster.start_node("host-0")
+    cluster.wait_until_healthy()
+    pairs[0][1].close()
+    pairs[1][1].sendall(b"x")
+    abort_connection(pairs[2][1])
+    assert_delivery(pairs[3][1], pairs[3][0])
+    wait_until(lambda: len(list_sessions(cluster)) <= 2, "three sessions end", 15)
+    for client, server in pairs[3:]:
+        assert_delivery(server, client)
+
+
 def test_socket_that_ends_without_a_segment_loses_its_session(start_cluster):
     cluster = start_cluster(shards=2, hosts=1, settings=SETTINGS)
     pairs = [connect_pair(cluster, server_port=7000 + index) for index in range(2)]

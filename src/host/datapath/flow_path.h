@@ -1,7 +1,7 @@
 #pragma once
 
-// Every change of a host's flow table, by a packet or by the agent. Of packets, only the VM's
-// create entries.
+// Every change of a host's flow table, by a packet or by the agent. A delivery creates an entry
+// only for a TCP connection that has none, so that its sockets get probed.
 
 #include "host/datapath/flow_table.h"
 
@@ -110,8 +110,14 @@ void TrackOutboundFlow(Memory& memory, const HostEntry& host, FlowCommand& comma
   command.needs_write |= !packet.segment.HasFlag(packet::tcp::kRst);
 }
 
-inline void TrackInboundFlow(FlowCommand& command) {
+inline void TrackInboundFlow(const HostEntry& host, FlowCommand& command) {
   const tunnel::CoarseTime now = GetPacketTime(command);
+  if (!command.verdict.has_entry) {
+    // An import replaces no entry.
+    if (!command.packet.segment.CanBeProbed() || host.settings.is_importing) return;
+    command.entry = MakeFlowEntry(command.packet.id, {now, command.connection_counter});
+    command.needs_write = true;
+  }
   // A Redirect can be lost, and a deposed replica of the home may still have the session of an
   // earlier connection on this tuple.
   if (command.packet.id.IsTcp() && command.entry.tcp.AnswersLastSyn(command.packet.segment)) {
@@ -158,7 +164,7 @@ template <FlowStep kStep, typename Memory>
 void RunFlowStep(Memory& memory, HostEntry& host, FlowCommand& command) {
   if constexpr (kStep == FlowStep::kFind) FindFlow(memory, host, command);
   if constexpr (kStep == FlowStep::kTrackOutbound) TrackOutboundFlow(memory, host, command);
-  if constexpr (kStep == FlowStep::kTrackInbound) TrackInboundFlow(command);
+  if constexpr (kStep == FlowStep::kTrackInbound) TrackInboundFlow(host, command);
   if constexpr (kStep == FlowStep::kWrite) WriteFlow(memory, host, command);
 }
 
@@ -171,7 +177,7 @@ void ExecuteFlowCommand(FlowCommand& command, const auto& run_step) {
   }
   if (command.kind == FlowCommand::Kind::kTrackOutbound) {
     run_step.template operator()<FlowStep::kTrackOutbound>();
-  } else if (command.kind == FlowCommand::Kind::kTrackInbound && command.verdict.has_entry) {
+  } else if (command.kind == FlowCommand::Kind::kTrackInbound) {
     run_step.template operator()<FlowStep::kTrackInbound>();
   }
   run_step.template operator()<FlowStep::kWrite>();

@@ -139,7 +139,10 @@ void DecideDelivery(const PacketContext<Memory>& context, bool is_copy) {
                      flow.packet)) {
     flow.packet.is_copy = is_copy && !state.head.IsFragment();
     flow.kind = FlowCommand::Kind::kTrackInbound;
+    flow.share_index = vm->settings.Get().share_index;
     flow.now_ns = state.now_ns;
+    flow.connection_counter =
+        tunnel::ToConnectionCounter(ReadSendClockNs(context.host, state.now_ns));
     if (flow.packet.segment.HasFlag(packet::tcp::kSyn)) {
       flow.syn_redirect = GetRedirect(context.host, vm->settings.Get(), state.head.GetSource(),
                                       state.header.hop.slice);

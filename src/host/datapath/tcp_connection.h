@@ -31,6 +31,10 @@ struct TcpSegment {
     return sequence_end - sequence >
            uint32_t{HasFlag(packet::tcp::kSyn)} + HasFlag(packet::tcp::kFin);
   }
+  // Whether it has both numbers of a synchronized connection.
+  bool CanBeProbed() const {
+    return (flags & (packet::tcp::kSyn | packet::tcp::kAck)) == packet::tcp::kAck;
+  }
   bool IsInitialSyn() const {
     namespace tcp = packet::tcp;
     return (flags & (tcp::kSyn | tcp::kAck | tcp::kRst | tcp::kFin)) == tcp::kSyn;
@@ -108,6 +112,10 @@ class TcpConnection {
     if (awaits_repeated_syn_ && segment.HasFlag(packet::tcp::kSyn)) {
       awaits_repeated_syn_ = false;
       return false;
+    }
+    if (!is_tracking_ && !has_syn_) {
+      if (segment.CanBeProbed()) RecordProbeNumbers(segment);
+      return true;
     }
     if (is_copy && IsRepeatedData(segment, in_order_end_)) return false;
     const bool is_redundant_ack = IsRedundantAck(segment);
@@ -192,12 +200,14 @@ class TcpConnection {
 
   // Whether the VM's socket may have ended, or survived a RST, without a segment that shows it.
   bool NeedsProbe() const {
+    if (has_only_remote_numbers_) return true;
     return is_confirmed_ && !AreBothFinsAcked() &&
            (has_seen_reset_ || has_vm_fin_ || has_remote_fin_ || is_syn_pending_ ||
             !has_vm_acked_ || remote_ack_ != vm_end_ || highest_end_ != vm_ack_);
   }
   // While a SYN cookie may be valid, a server's RST does not prove that it will have no socket.
   bool CanProbeRemote(bool has_cookie_expired) const {
+    if (has_only_remote_numbers_) return true;
     return has_vm_acked_ && !is_syn_pending_ &&
            (IsClosed() || !MayRemoteLackSocket() || (has_cookie_expired && remote_ack_ != vm_end_));
   }
@@ -215,7 +225,7 @@ class TcpConnection {
         remote_ack_ - 1 - (MayRemoteLackSocket() ? packet::kMaxFirstDataOffset : 0);
     return {sequence, sequence, vm_ack_, vm_window_, packet::tcp::kAck};
   }
-  void TrackVmProbe() { is_handshake_ack_overdue_ = true; }
+  void TrackVmProbe() { is_handshake_ack_overdue_ = is_tracking_; }
 
   // These return false, and change nothing, unless `segment` can be the answer to a probe.
   bool TrackVmAnswer(const TcpSegment& segment) {
@@ -229,10 +239,9 @@ class TcpConnection {
   bool TrackRemoteAnswer(const TcpSegment& segment) {
     if (!IsProbeAnswer(segment, vm_ack_, highest_end_)) return false;
     // The VM does not get an ACK, so it must not count as delivered.
-    if (segment.HasFlag(packet::tcp::kRst)) {
-      has_seen_reset_ = true;
-      TrackInboundReset(segment);
-    }
+    if (!segment.HasFlag(packet::tcp::kRst)) return true;
+    has_seen_reset_ = true;
+    has_only_remote_numbers_ ? RefuseSyn() : TrackInboundReset(segment);
     return true;
   }
 
@@ -304,6 +313,16 @@ class TcpConnection {
     remote_ack_ = remote_ack;
     vm_end_ = vm_end;
     vm_ack_ = in_order_end_ = highest_end_ = vm_ack;
+  }
+
+  // For a connection whose entry was lost, perhaps with the VM's socket. Nothing verifies these
+  // numbers, so they serve only for probes, until the VM's next ACK.
+  void RecordProbeNumbers(const TcpSegment& inbound) {
+    *this = {};
+    has_only_remote_numbers_ = true;
+    remote_ack_ = vm_end_ = inbound.ack;
+    vm_ack_ = highest_end_ = inbound.sequence;
+    remote_window_ = inbound.window;
   }
 
   void AcceptSyn(uint32_t remote_start) {
@@ -471,7 +490,9 @@ class TcpConnection {
   // crossed its SYN. A conntrack in the VM then counts the connection as closed until the SYN is
   // repeated, which Linux does at once. An earlier SYN-ACK would open a connection that it resets.
   bool awaits_repeated_syn_ : 1 = false;
-  bool is_refused_ : 1 = false;  // Either endpoint has reset the SYN. Excludes `is_tracking_`.
+  // An endpoint has reset the SYN, or a probe without `is_tracking_`. Excludes `is_tracking_`.
+  bool is_refused_ : 1 = false;
+  bool has_only_remote_numbers_ : 1 = false;  // Excludes `is_tracking_` and `has_syn_`.
   bool is_tracking_ : 1 = false;
   bool is_handshake_ack_overdue_ : 1 = false;
   bool has_vm_acked_ : 1 = false;
