@@ -10,9 +10,9 @@ using fastpath::AdmissionCredits;
 constexpr size_t kBatchSize = 32;
 // While other input remains. It keeps one tenant's flood of other packets from ending admission.
 constexpr size_t kMinBatchSize = 8;
-// Queueing or revoking a packet costs a small part of its admission.
+// Queueing or discarding a packet costs a small part of its admission.
 constexpr size_t kMaxReadCount = 512;
-constexpr size_t kMaxRevocationsPerBatch = 512;
+constexpr size_t kMaxDiscardsPerBatch = 512;
 constexpr size_t kMaxQueuedByteCount = 8 << 20;
 
 // The credits last for the first of these during a burst, and then for the second.
@@ -40,18 +40,27 @@ std::span<const CreditIssuer::Packet* const> CreditIssuer::TakeBatch(Time now,
   batch_.clear();
   const size_t max_count = input_state == InputState::kDrained ? kBatchSize : kMinBatchSize;
   size_t count = 0;
-  for (size_t revoked_count = 0;
-       count < max_count && revoked_count < kMaxRevocationsPerBatch && !queue_.IsEmpty();) {
+  for (size_t discarded_count = 0;
+       count < max_count && discarded_count < kMaxDiscardsPerBatch && !queue_.IsEmpty();) {
     const Packet& packet = queue_.TakePacket();
     entry_.credits.ReturnCredit(packet.tenant);
     if (packet.datagram.empty()) {
       ++count;
-    } else if (IsRevoked(packet.tenant, now - packet.arrival_time)) {
+      continue;
+    }
+    // Only a stopped worker lets a packet expire. The caller drops it, and it is no overload.
+    const bool is_expired = now - packet.arrival_time >= max_packet_age_;
+    const bool is_revoked = !is_expired && IsRevoked(packet.tenant, now - packet.arrival_time);
+    if (is_revoked) {
       CountRefusals(packet.tenant, 1);
-      queue_.RepeatTurn();
-      ++revoked_count;
     } else {
       batch_.push_back(&packet);
+    }
+    // If expired packets filled the batches, the packets that take their credits would expire too.
+    if (is_expired || is_revoked) {
+      queue_.RepeatTurn();
+      ++discarded_count;
+    } else {
       ++count;
     }
   }
@@ -87,8 +96,7 @@ void CreditIssuer::UpdateLimit(Time now, size_t batch_size) {
 }
 
 bool CreditIssuer::IsRevoked(TenantId tenant, Duration wait_time) {
-  // Only a stopped worker lets a packet exceed its maximum age. That is a drop, and no overload.
-  return wait_time > kMinRevocationWaitTime && wait_time < max_packet_age_ &&
+  return wait_time > kMinRevocationWaitTime &&
          entry_.credits.GetHeldCount(tenant) >= AdmissionCredits::kMinTenantShare *
                                                     (kMaxWaitTime - wait_time) /
                                                     (kMaxWaitTime - kMinRevocationWaitTime);

@@ -64,6 +64,24 @@ TEST_F(CreditIssuerTest, PacketThatHasExpiredInAPauseIsNoRefusal) {
   EXPECT_EQ(issuer_.total_refusal_count(), 0);
 }
 
+TEST_F(CreditIssuerTest, SlowWorkerAdmitsAgainAfterItsWholeQueueHasExpired) {
+  const auto take_minimum_shares = [&] {
+    for (uint32_t id = 1; id <= 30; ++id) {
+      while (entry_.credits.GetHeldCount(TenantId{id}) < 16) TrySendPacket(TenantId{id});
+    }
+  };
+  take_minimum_shares();
+  now_ += 1s;
+  int admitted_count = 0;
+  for (int count = 0; count < 100; ++count, now_ += 100ms) {
+    for (const auto* packet : issuer_.TakeBatch(now_, InputState::kBacklogged)) {
+      admitted_count += int{now_ - packet->arrival_time < 900ms};
+    }
+    take_minimum_shares();
+  }
+  EXPECT_GT(admitted_count, 700);  // Of 8 in each batch.
+}
+
 TEST_F(CreditIssuerTest, QuietTenantWaitsForOneTurnBehindAFlood) {
   RunFlood(2s, InputState::kDrained);
   ASSERT_TRUE(TrySendPacket(kQuietTenant));
