@@ -16,6 +16,9 @@ constexpr size_t kMaxLimitChangesPerPoll = 256;
 // The average number of paced entries per retransmission interval, for any number of tenants.
 constexpr size_t kPacedEntriesPerInterval = 25;
 
+// A first packet can wait for two of these.
+constexpr Duration kMaxRetransmissionInterval = 400ms;
+
 constexpr uint64_t kMaxRate = 1'000'000'000;
 constexpr uint64_t kMaxSessionCap = std::numeric_limits<uint32_t>::max();
 
@@ -303,6 +306,12 @@ void QuotaManager::SendDueEntries(Time now) {
   }
 }
 
+// An answer takes a round trip to the ledger, and may wait for a commit at each end.
+Duration QuotaManager::GetRetransmissionInterval() const {
+  return std::max(settings_.retransmission_interval,
+                  std::min(3 * log_.GetRoundTripTime(), kMaxRetransmissionInterval));
+}
+
 Time QuotaManager::GetPacedDeadline() const {
   return std::max(
       next_paced_time_,
@@ -325,13 +334,13 @@ void QuotaManager::SendPacedEntries(Time now) {
     }
   }
   next_paced_time_ =
-      now + Duration(settings_.retransmission_interval * total_count / kPacedEntriesPerInterval);
+      now + Duration(GetRetransmissionInterval() * total_count / kPacedEntriesPerInterval);
 }
 
 void QuotaManager::SendReport(Time now, const Report& report) {
   outbox_.AddEntry(ring_.FindLedgerSlice(report.tenant), report);
   (report.waiting_count > 0 ? requesting_accounts_ : unanswered_accounts_)
-      .PushTenant(report.tenant, now + settings_.retransmission_interval);
+      .PushTenant(report.tenant, now + GetRetransmissionInterval());
 }
 
 size_t QuotaManager::SendReportIfNeeded(Time now, TenantId id) {
@@ -360,7 +369,7 @@ size_t QuotaManager::SendGrants(Time now, TenantId id, bool is_retransmission) {
   if (ledger == ledgers_.end()) return 0;
   const size_t old_count = outbox_.GetEntryCount();
   if (ledger->second.IssueGrants(is_retransmission, outbox_)) {
-    unanswered_ledgers_.PushTenant(id, now + settings_.retransmission_interval);
+    unanswered_ledgers_.PushTenant(id, now + GetRetransmissionInterval());
   }
   return outbox_.GetEntryCount() - old_count;
 }

@@ -20,7 +20,7 @@
 namespace shardnat::quota {
 
 struct QuotaSettings {
-  Duration retransmission_interval = 25ms;
+  Duration retransmission_interval = 25ms;  // Longer if the log's round trip is long.
   // How long a slice refuses on its own after the ledger has confirmed that the cap is reached.
   Duration refusal_cache_duration = 20ms;
   // How long first packets wait for the ledger's answer to a RateRequest.
@@ -128,6 +128,7 @@ class QuotaManager {
   void SendReport(Time now, const Report& report);
   void SendDueEntries(Time now);
   void SendPacedEntries(Time now);
+  Duration GetRetransmissionInterval() const;
   Time GetPacedDeadline() const;
   void ExpireRateRequests(Time now);
   void SendPreviousBalances(Time now);

@@ -438,6 +438,20 @@ TEST(QuotaManagerTest, MovedLedgerHasExactlyTheRemainingTokensAfterALostMessage)
   EXPECT_EQ(cluster.GetTotal(&Owner::session_count), 10);
 }
 
+TEST(QuotaManagerTest, SlowLogSpacesTheRetransmissionsOfAReport) {
+  for (const auto& [round_trip_time, expected_count] : {std::pair(1ms, 48), std::pair(100ms, 4)}) {
+    Cluster cluster(2);
+    cluster.SetLimits({.session_cap = 100'000});
+    const size_t index = cluster.GetLedgerIndex() + 1;
+    cluster.unreachable_slice = SliceId(cluster.GetLedgerIndex());
+    cluster.GetOwner(index).log.round_trip_time = round_trip_time;
+    const size_t initial_count = cluster.GetMessageCount();
+    cluster.OpenFlows(index, 90'000);
+    cluster.RunFor(1200ms);
+    EXPECT_EQ(cluster.GetMessageCount() - initial_count, expected_count);
+  }
+}
+
 TEST(QuotaManagerTest, BurstOnOneSliceGetsTheWholeBucket) {
   Cluster cluster(16);
   cluster.SetLimits({.new_flows_per_second = 100});

@@ -12,7 +12,7 @@ namespace shardnat::quota {
 // A FIFO queue of distinct tenants, each with the time from which it is due.
 class RetryQueue {
  public:
-  // Has no effect if `tenant` is queued. `due_time` must not decrease between calls.
+  // Has no effect if `tenant` is queued. A tenant is not due before those ahead of it.
   void PushTenant(TenantId tenant, Time due_time) {
     if (members_.insert(tenant).second) entries_.push_back({tenant, due_time});
   }

@@ -75,6 +75,7 @@ class OutgoingStream {
   Health health() const { return health_; }                // The follower's, as of last_ack_time().
   bool has_table_room() const { return has_table_room_; }  // Likewise.
   Time last_ack_time() const { return last_ack_time_; }
+  Duration GetRoundTripTime() const { return sender_.round_trip_time(); }
   // See Ack::offered_generation. Nothing before the first ack.
   std::optional<uint64_t> acked_generation() const { return acked_generation_; }
 

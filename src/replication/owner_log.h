@@ -25,6 +25,7 @@ class OwnerLog final : public Log {
   bool HasTableRoom() const override;
   bool CanAdmit() const override;
   Time GetConfirmationTime() const override { return confirmation_time_; }
+  Duration GetRoundTripTime() const override { return buddy_ ? buddy_->GetRoundTripTime() : 0s; }
   Duration GetInheritedLag() const override { return inherited_lag_; }
 
   // Takes the newest record of this epoch, after the FormerReplicas. Any change decides the outcome

@@ -72,6 +72,9 @@ class Log {
   // store advance it about every 50 ms.
   virtual Time GetConfirmationTime() const = 0;
 
+  // The smoothed time in which the buddy acks, including both workers' delays. 0 if it is unknown.
+  virtual Duration GetRoundTripTime() const = 0;
+
   // At the start of this epoch, the table held every record that earlier owners had appended more
   // than this long before. 0 unless the cause was a takeover; Duration::max() if there is no bound.
   virtual Duration GetInheritedLag() const = 0;

@@ -51,6 +51,7 @@ class SegmentSender {
   // From the first transmission of the last segment that was acked.
   Duration last_ack_delay() const { return last_ack_delay_; }
   // 0 before the first sample.
+  Duration round_trip_time() const { return round_trip_time_; }
   Duration GetMinRoundTripTime() const { return min_round_trip_time_.value_or(0s); }
   Duration GetQueueingDelay() const {
     return std::max<Duration>(round_trip_time_ - GetMinRoundTripTime(), 0s);

@@ -17,6 +17,7 @@ struct FakeLog : replication::Log {
   bool HasBuddy() const override { return has_buddy; }
   bool CanAdmit() const override { return has_buddy && !has_backlog; }
   Time GetConfirmationTime() const override { return confirmation_time; }
+  Duration GetRoundTripTime() const override { return round_trip_time; }
   Duration GetInheritedLag() const override { return inherited_lag; }
 
   std::vector<std::vector<uint8_t>> unsent_records;
@@ -25,6 +26,7 @@ struct FakeLog : replication::Log {
   bool has_buddy = true;
   bool has_backlog = false;
   Time confirmation_time;
+  Duration round_trip_time{};
   Duration inherited_lag{};
 };
 
