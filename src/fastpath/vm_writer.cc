@@ -41,11 +41,13 @@ void VmWriter::SetRelay(Endpoint host, std::optional<Endpoint> relay) {
 }
 
 void VmWriter::ScanEntries(Time now,
-                           absl::FunctionRef<void(const tunnel::AttachmentId&)> handle_delivery) {
+                           absl::FunctionRef<void(const tunnel::AttachmentId&)> handle_delivery,
+                           Duration period) {
   constexpr size_t kPrefetchDistance = 8;
   const std::span<VmEntry> entries = indexes_.GetUsedEntries(entries_);
-  const Duration elapsed = std::min(now - scan_start_time_, kScanPeriod);
-  for (const size_t end = std::ssize(entries) * elapsed / kScanPeriod; scan_index_ < end;) {
+  period = relay_scan_count_ > 0 ? kScanPeriod : std::max(period, kScanPeriod);
+  const Duration elapsed = std::min(now - scan_start_time_, period);
+  for (const size_t end = std::ssize(entries) * elapsed / period; scan_index_ < end;) {
     PrefetchRange(&entries[std::min(scan_index_ + kPrefetchDistance, end - 1)].has_delivery, 1);
     VmEntry& entry = entries[scan_index_++];
     if (relay_scan_count_ > 0) WriteRelay(entry);
@@ -53,7 +55,7 @@ void VmWriter::ScanEntries(Time now,
     tunnel::StoreShared(entry.has_delivery, false);
     handle_delivery(entry.location.GetWritten().attachment);
   }
-  if (elapsed < kScanPeriod) return;
+  if (elapsed < period) return;
   scan_index_ = 0;
   relay_scan_count_ -= relay_scan_count_ > 0;
   scan_start_time_ = now;

@@ -30,10 +30,12 @@ class VmWriter final : public nat::VmRegistry {
 
   // Takes effect for each VM of `host` when ScanEntries() reaches it. See VmEntry::relay.
   void SetRelay(Endpoint host, std::optional<Endpoint> relay);
-  // Visits a part of the entries, so that each is visited once in kScanPeriod. Calls
-  // `handle_delivery` for each VM to which the fast path has delivered since its previous visit.
+  // Visits a part of the entries, so that each is visited once in kScanPeriod, or in a longer
+  // `period` unless a relay has changed. Calls `handle_delivery` for each VM to which the fast path
+  // has delivered since its previous visit.
   static constexpr Duration kScanPeriod = 100ms;
-  void ScanEntries(Time now, absl::FunctionRef<void(const tunnel::AttachmentId&)> handle_delivery);
+  void ScanEntries(Time now, absl::FunctionRef<void(const tunnel::AttachmentId&)> handle_delivery,
+                   Duration period = kScanPeriod);
   bool HasRoom() const override { return indexes_.HasReserve(); }
 
   // For a packet that the worker has translated.

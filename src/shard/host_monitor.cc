@@ -177,15 +177,20 @@ bool HostMonitor::AreMostHostsRelayed(Time now) const {
   return mostly_relayed_since_ <= now - kMinMajorityDuration;
 }
 
+Duration HostMonitor::GetActiveInterval() const {
+  return std::max<Duration>(
+      {worker_slowdown_ * kMinActiveInterval,
+       std::min(std::ssize(hosts_) * kActiveIntervalPerHost, kMaxActiveInterval),
+       std::min(busy_count_ * kIntervalPerBusyHost, kMaxBusyInterval)});
+}
+
 void HostMonitor::ScheduleProbe(Endpoint endpoint, Host& host) {
   const int64_t host_count = std::ssize(hosts_);
   Duration interval = std::max(host_count * kIdleIntervalPerHost, kMinIdleInterval);
   if ((host.unanswered_count > 0 || host.candidate_echo_count > 0) && !host.is_dead) {
     interval = kRetryInterval;
   } else if (host.next_vm || host.relay) {
-    interval = std::max({worker_slowdown_ * kMinActiveInterval,
-                         std::min(host_count * kActiveIntervalPerHost, kMaxActiveInterval),
-                         std::min(busy_count_ * kIntervalPerBusyHost, kMaxBusyInterval)});
+    interval = GetActiveInterval();
   }
   if (is_worker_isolated_) interval = std::min(interval, kMaxIsolatedInterval);
   schedule_.erase({host.next_probe_time, endpoint});

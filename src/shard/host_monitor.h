@@ -55,6 +55,8 @@ class HostMonitor {
   // A worker that reaches no other shard must notice a cut from a host in time for a takeover.
   void SetWorkerIsolated(bool is_isolated);
 
+  // Of the probes to a host that gets deliveries and answers.
+  Duration GetActiveInterval() const;
   std::optional<ShardId> FindRelay(Endpoint endpoint) const;
   size_t relayed_count() const { return relayed_count_; }
   // Whether some host has answered on no path, not even the first probes through relays.

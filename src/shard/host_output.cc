@@ -90,9 +90,11 @@ void HostOutput::HandleEcho(Time now, AttachedHeader header, Bytes body) {
 }
 
 void HostOutput::Poll(Time now) {
-  vm_writer_.ScanEntries(now, [&](const tunnel::AttachmentId& attachment) {
-    monitor_.RecordDelivery(now, attachment);
-  });
+  // Each delivery is still recorded in time for the next probe, or within half an interval.
+  vm_writer_.ScanEntries(
+      now,
+      [&](const tunnel::AttachmentId& attachment) { monitor_.RecordDelivery(now, attachment); },
+      monitor_.GetActiveInterval() / 2);
   monitor_.SetWorkerIsolated(is_isolated_());
   monitor_.Poll(now);
 }
