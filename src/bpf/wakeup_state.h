@@ -8,28 +8,38 @@
 
 namespace shardnat::bpf {
 
-// Decides which records of a WorkerQueue wake its reader. A wakeup costs the program's CPU two
-// interrupts, and the reader an iteration of its event loop. It starts as zero bytes.
+// Decides which records of a worker's queues wake it. A wakeup costs the program's CPU two
+// interrupts, and the worker an iteration of its event loop. It starts as zero bytes.
 class alignas(64) WakeupState {
  public:
-  static constexpr uint64_t kMaxDelayNs = 1'000'000;
-
-  // The program calls it for each record. One that is not urgent may wait for kMaxDelayNs.
-  bool TakeWakeup(uint64_t now_ns, bool is_urgent) {
-    if (!is_urgent && now_ns < GetNextReadTimeNs()) return false;
-    return tunnel::LoadShared(has_wakeup_) == 0 && __sync_lock_test_and_set(&has_wakeup_, 1) == 0;
+  // The program calls it after submitting a record that must not wait for the worker's next timer,
+  // and wakes the worker if it returns true.
+  bool TakeWakeup(uint64_t now_ns, bool is_deferrable) {
+    if (is_deferrable && now_ns < tunnel::LoadShared(deferral_end_ns_)) return false;
+    return tunnel::LoadShared(state_) != kHasRecord &&
+           __sync_lock_test_and_set(&state_, kHasRecord) == kSleeping;
   }
 
-  // The reader calls these around each read, and reads again at GetNextReadTimeNs().
-  void StartRead() { __sync_lock_test_and_set(&has_wakeup_, 0); }
-  void FinishRead(uint64_t now_ns, uint64_t record_count) {
-    if (record_count > 0) tunnel::StoreShared(next_read_time_ns_, now_ns + kMaxDelayNs);
+  // The worker calls it before it reads its queues. It ends a deferral.
+  void StartRead() {
+    tunnel::StoreShared(deferral_end_ns_, 0);
+    __sync_lock_test_and_set(&state_, kRunning);
   }
-  uint64_t GetNextReadTimeNs() const { return tunnel::LoadShared(next_read_time_ns_); }
+  // For a worker that expects other input soon: a deferrable record that arrives before `end_ns`
+  // waits for that input, or for a later record.
+  void DeferRecords(uint64_t end_ns) { tunnel::StoreShared(deferral_end_ns_, end_ns); }
+  // Returns false if a record has arrived since StartRead(), so that the worker must read again.
+  bool TryStartSleep() {
+    return __sync_val_compare_and_swap(&state_, kRunning, kSleeping) == kRunning;
+  }
 
  private:
-  uint64_t has_wakeup_ = 0;
-  uint64_t next_read_time_ns_ = 0;
+  static constexpr uint64_t kSleeping = 0;
+  static constexpr uint64_t kRunning = 1;
+  static constexpr uint64_t kHasRecord = 2;
+
+  uint64_t state_ = kSleeping;
+  uint64_t deferral_end_ns_ = 0;
 };
 
 }  // namespace shardnat::bpf

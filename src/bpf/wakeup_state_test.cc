@@ -7,25 +7,40 @@ namespace {
 
 constexpr uint64_t kNowNs = 5'000'000;
 
-TEST(WakeupStateTest, OnlyTheFirstRecordAfterEachReadWakesTheReader) {
+TEST(WakeupStateTest, OnlyTheFirstRecordOfEachSleepWakesTheWorker) {
   WakeupState state;
-  for (int read_count = 0; read_count < 2; ++read_count) {
-    EXPECT_TRUE(state.TakeWakeup(kNowNs, /*is_urgent=*/true));
-    EXPECT_FALSE(state.TakeWakeup(kNowNs, /*is_urgent=*/true));
+  for (int sleep_count = 0; sleep_count < 2; ++sleep_count) {
+    EXPECT_TRUE(state.TakeWakeup(kNowNs, /*is_deferrable=*/true));
+    EXPECT_FALSE(state.TakeWakeup(kNowNs, /*is_deferrable=*/false));
     state.StartRead();
-    state.FinishRead(kNowNs, /*record_count=*/2);
+    EXPECT_TRUE(state.TryStartSleep());
   }
 }
 
-TEST(WakeupStateTest, RecordThatIsNotUrgentWaitsOnlyForAScheduledRead) {
+TEST(WakeupStateTest, RecordForARunningWorkerPreventsItsSleepInsteadOfWakingIt) {
   WakeupState state;
-  state.FinishRead(kNowNs, /*record_count=*/0);
-  EXPECT_TRUE(state.TakeWakeup(kNowNs, /*is_urgent=*/false));
   state.StartRead();
-  state.FinishRead(kNowNs, /*record_count=*/1);
-  ASSERT_EQ(state.GetNextReadTimeNs(), kNowNs + WakeupState::kMaxDelayNs);
-  EXPECT_FALSE(state.TakeWakeup(state.GetNextReadTimeNs() - 1, /*is_urgent=*/false));
-  EXPECT_TRUE(state.TakeWakeup(state.GetNextReadTimeNs(), /*is_urgent=*/false));
+  EXPECT_FALSE(state.TakeWakeup(kNowNs, /*is_deferrable=*/false));
+  EXPECT_FALSE(state.TryStartSleep());
+}
+
+TEST(WakeupStateTest, DeferralAppliesToDeferrableRecordsUntilItsEndOrTheNextRead) {
+  WakeupState state;
+  const auto start_deferral = [&] {
+    state.StartRead();
+    state.DeferRecords(kNowNs + 1);
+    EXPECT_FALSE(state.TakeWakeup(kNowNs, /*is_deferrable=*/true));
+    EXPECT_TRUE(state.TryStartSleep());
+    EXPECT_FALSE(state.TakeWakeup(kNowNs, /*is_deferrable=*/true));
+  };
+  start_deferral();
+  EXPECT_TRUE(state.TakeWakeup(kNowNs, /*is_deferrable=*/false));
+  start_deferral();
+  EXPECT_TRUE(state.TakeWakeup(kNowNs + 1, /*is_deferrable=*/true));
+  start_deferral();
+  state.StartRead();
+  EXPECT_TRUE(state.TryStartSleep());
+  EXPECT_TRUE(state.TakeWakeup(kNowNs, /*is_deferrable=*/true));
 }
 
 }  // namespace

@@ -11,11 +11,7 @@
 
 namespace shardnat::bpf {
 
-enum class Wakeup : uint8_t {
-  kIfQueueWasEmpty = 0,
-  kNever = BPF_RB_NO_WAKEUP,
-  kAlways = BPF_RB_FORCE_WAKEUP
-};
+enum class Wakeup : uint8_t { kIfQueueWasEmpty = 0, kNever = BPF_RB_NO_WAKEUP };
 
 // A program's maps, each indexed by worker.
 struct QueueMaps {
@@ -54,6 +50,15 @@ bool TryQueueRecord(QueueMaps maps, uint32_t worker_index, const RecordHeader& h
   }
   CallHelper<BPF_FUNC_ringbuf_submit>(record, static_cast<uint64_t>(wakeup));
   return true;
+}
+
+// Wakes the queue's reader with a discarded record.
+inline void WakeReader(void* queues, uint32_t worker_index) {
+  void* queue = FindValue<void>(queues, worker_index);
+  if (queue == nullptr) return;
+  void* record = CallHelper<BPF_FUNC_ringbuf_reserve, void*>(queue, uint64_t{8}, uint64_t{0});
+  if (record != nullptr)
+    CallHelper<BPF_FUNC_ringbuf_discard>(record, uint64_t{BPF_RB_FORCE_WAKEUP});
 }
 
 // These two return false if the worker's queue is full, or the account has its share of it.

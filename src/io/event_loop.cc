@@ -66,6 +66,12 @@ absl::Status EventLoop::AddInput(CoreId core, int descriptor, Reader reader) {
   return absl::OkStatus();
 }
 
+absl::Status EventLoop::AddWakeupSource(CoreId core, int descriptor) {
+  RETURN_IF_ERROR(WatchDescriptor(descriptor, EPOLLIN | EPOLLET));
+  inputs_[descriptor] = {core, [] { return InputState::kDrained; }};
+  return absl::OkStatus();
+}
+
 void EventLoop::RemoveInput(int descriptor) {
   epoll_ctl(epoll_.Get(), EPOLL_CTL_DEL, descriptor, nullptr);
   inputs_[descriptor].is_removed = true;

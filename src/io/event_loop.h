@@ -39,6 +39,8 @@ class EventLoop {
   absl::Status AddTransport(CoreId core, const UdpTransport& transport);
   // Calls `reader` once in each iteration in which `descriptor` is readable.
   absl::Status AddInput(CoreId core, int descriptor, Reader reader);
+  // Polls the core after each event on `descriptor`, which need not be read.
+  absl::Status AddWakeupSource(CoreId core, int descriptor);
   // Call it before closing `descriptor`. A reader may remove itself.
   void RemoveInput(int descriptor);
   // Polls the core before the loop next sleeps. For input that bypassed the core's readers.

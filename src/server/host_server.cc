@@ -147,7 +147,7 @@ absl::Status HostServer::LoadDataPath() {
 }
 
 absl::Status HostServer::AddEventInput(Worker& worker) {
-  const auto read_events = [this](Time& now) {
+  const auto read_events = [this](Time now) {
     const bool is_drained =
         data_path_->ReadEvents([&](const host::AgentEvent& event, Bytes packet) {
           GetCore(0).HandleEvent(now, event, packet);

@@ -3,24 +3,13 @@
 #include "io/network_interface.h"
 #include "os/clock.h"
 #include "packet/ip_header.h"
+#include "server/shard_queue_reader.h"
 
 namespace shardnat::server {
 namespace {
 
 // About 22,000 SYNs or messages.
 constexpr uint32_t kQueueByteCount = 4 << 20;
-constexpr size_t kMaxRecordsPerRead = 256;
-// A batch is prefetched together.
-constexpr size_t kRecordsPerBatch = 32;
-// The records of one read share a clock reading for this long.
-constexpr Duration kMaxClockReadingAge = 5ms;
-
-// A queue also grows while the process is stopped. With a reading from before that, a packet would
-// pass the checks of its age and of the lease after a pause of any length. So this advances `now`.
-Time GetArrivalTime(const bpf::RecordHeader& header, Time& now) {
-  if (const Time time = os::ReadClock(); time - now > kMaxClockReadingAge) now = time;
-  return std::min(now, Time(Duration(header.arrival_time_ns)));
-}
 
 }  // namespace
 
@@ -80,79 +69,20 @@ absl::Status ShardFastPath::RefreshNextHops() {
 absl::Status ShardFastPath::ConnectWorker(Worker& worker, shard::ShardWorker& core) {
   RETURN_IF_ERROR(uplink_filter_.AddTransport(worker.GetTransport()));
   const int index = worker.GetIndex();
-  core.SetPollBudget([this](Time now) { return os::ReadClock() > now + max_stage_duration_; });
+  // Counts bound each slice's timers, but not how long a slow CPU needs for all of them.
+  const Duration budget = core.GetConfig().link.shard_heartbeat.interval;
+  core.SetPollBudget([budget](Time now) { return os::ReadClock() > now + budget; });
   DirectOutput& uplink = uplinks_[index];
   worker.AddOutput({[&uplink] { uplink.FlushPackets(); },
                     [&uplink](CounterMap& total) { uplink.AddDropCounters(total); },
                     std::bind_front(&DirectOutput::TryWriteTrain, &uplink)});
-  RETURN_IF_ERROR(worker.SetLastInput(kernel_->GetFirstPacketQueue(index).GetDescriptor(),
-                                      [this, index, &core](Time& now, InputState input_state) {
-                                        return ReadFirstPackets(now, input_state, index, core);
-                                      }));
-  return worker.AddDatagramInput(
-      {.descriptor = kernel_->GetQueue(index).GetDescriptor(),
-       .read_datagrams = [this, index, &core](Time& now) { return ReadQueue(now, index, core); },
-       .add_drop_counters = [](CounterMap&) {},
-       .get_next_read_time = [&wakeups = kernel_->GetWakeupState(
-                                  index)] { return Time(Duration(wakeups.GetNextReadTimeNs())); }});
-}
-
-InputState ShardFastPath::ReadQueue(Time& now, int worker_index, shard::ShardWorker& core) {
-  const auto handle_record = [&](const bpf::RecordHeader& header, Bytes body) {
-    const Time arrival_time = GetArrivalTime(header, now);
-    core.ReceiveFromFastPath(now, [&](Time, shard::DataPath& path) {
-      switch (header.type) {
-        case bpf::RecordType::kDatagram:
-          return path.HandleDatagram(now, arrival_time, body);
-        case bpf::RecordType::kPlainPacket:
-          return path.HandlePlainPacket(arrival_time, body);
-        case bpf::RecordType::kEvent:
-          return;  // Only a router's program queues events.
-        case bpf::RecordType::kUnroutedPacket:
-          return SendUnroutedPacket(now, arrival_time, body, path);
-      }
-    });
-  };
-  bpf::WakeupState& wakeups = kernel_->GetWakeupState(worker_index);
-  wakeups.StartRead();
-  const Time end_time = now + max_stage_duration_;
-  size_t count = 0;
-  bool is_drained = false;
-  while (!is_drained && count < kMaxRecordsPerRead && now < end_time) {
-    const bpf::WorkerQueue::Batch& batch =
-        kernel_->GetQueue(worker_index).ReadBatch(kRecordsPerBatch);
-    is_drained = batch.bodies.size() < kRecordsPerBatch;
-    if (batch.bodies.empty()) break;
-    core.ReceiveFromFastPath(
-        now, [&](Time, shard::DataPath& path) { path.PrefetchDatagrams(batch.bodies); });
-    for (size_t index = 0; index < batch.bodies.size(); ++index) {
-      handle_record(batch.headers[index], batch.bodies[index]);
-    }
-    count += batch.bodies.size();
-  }
-  wakeups.FinishRead(fastpath::ToNanoseconds(now), count);
-  return is_drained ? InputState::kDrained : InputState::kBacklogged;
-}
-
-bool ShardFastPath::ReadFirstPackets(Time& now, InputState input_state, int worker_index,
-                                     shard::ShardWorker& core) {
-  const auto handle_record = [&](const bpf::RecordHeader& header, Bytes body) {
-    const Time arrival_time = GetArrivalTime(header, now);
-    core.ReceiveFromFastPath(
-        now, [&](Time, shard::DataPath& path) { path.HandleFirstPacket(now, arrival_time, body); });
-  };
-  return core.ReadFirstPackets(now, input_state, [&](size_t max_count) {
-    return kernel_->GetFirstPacketQueue(worker_index).ReadRecords(max_count, handle_record);
-  });
-}
-
-void ShardFastPath::SendUnroutedPacket(Time now, Time arrival_time, Bytes packet,
-                                       shard::DataPath& path) {
-  // Only a delivery has the shard's own source address.
-  if (packet::ipv4::GetSourceAddress(packet) == address_) {
-    next_hops_->AddDestination(packet::ipv4::GetDestinationAddress(packet));
-  }
-  path.output().SendEgress(now, packet, {arrival_time});
+  return worker.SetPolledInput(
+      std::make_unique<ShardQueueReader>(*kernel_, index, core, [this](Bytes packet) {
+        // Only a delivery has the shard's own source address.
+        if (packet::ipv4::GetSourceAddress(packet) == address_) {
+          next_hops_->AddDestination(packet::ipv4::GetDestinationAddress(packet));
+        }
+      }));
 }
 
 }  // namespace shardnat::server

@@ -45,20 +45,12 @@ class ShardFastPath {
 
  private:
   explicit ShardFastPath(const config::ShardConfig& config)
-      : uplink_filter_(config.uplink, config.node.listen.address),
-        max_stage_duration_(config.core.link.shard_heartbeat.interval) {}
+      : uplink_filter_(config.uplink, config.node.listen.address) {}
 
   absl::Status LoadProgram(const config::ShardConfig& config,
                            const std::filesystem::path& pin_directory);
-  InputState ReadQueue(Time& now, int worker_index, shard::ShardWorker& core);
-  bool ReadFirstPackets(Time& now, InputState input_state, int worker_index,
-                        shard::ShardWorker& core);
-  void SendUnroutedPacket(Time now, Time arrival_time, Bytes packet, shard::DataPath& path);
 
   UplinkFilter uplink_filter_;
-  // Of reading the queue, and of the slices' timers. Counts bound both on a fast CPU. This keeps a
-  // slow worker returning to its sockets, whose acks have a timeout.
-  const Duration max_stage_duration_;
   Random random_ = Random::CreateFromEntropy();
   Ipv4Address address_;
   std::optional<fastpath::KernelFastPath> kernel_;

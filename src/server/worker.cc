@@ -43,15 +43,13 @@ absl::Status Worker::AddDevice(io::TunDevice& device, DeviceHandler handler) {
 absl::Status Worker::AddDatagramInput(const DatagramInput& input) {
   datagram_inputs_.push_back(input);
   return loop_->AddInput(core_id_, input.descriptor, [input] {
-    if (input.get_next_read_time) return InputState::kDrained;  // Poll() reads it.
-    Time now = os::ReadClock();
-    return std::min(input.read_datagrams(now), InputState::kPrimaryDrained);
+    return std::min(input.read_datagrams(os::ReadClock()), InputState::kPrimaryDrained);
   });
 }
 
-absl::Status Worker::SetLastInput(int descriptor, LastReader read) {
-  read_last_input_ = std::move(read);
-  return loop_->AddInput(core_id_, descriptor, [] { return InputState::kDrained; });
+absl::Status Worker::SetPolledInput(std::unique_ptr<PolledInput> input) {
+  polled_input_ = std::move(input);
+  return loop_->AddWakeupSource(core_id_, polled_input_->GetWakeupDescriptor());
 }
 
 void Worker::AddDropCounters(CounterMap& total) {
@@ -106,27 +104,18 @@ void Worker::Receive(Time now, std::span<const Datagram> datagrams) {
 }
 
 Time Worker::Poll(Time now, InputState input_state) {
-  const Time start_time = now;
   Time next_poll_time = kNever;
-  InputState queue_state = InputState::kDrained;
-  for (const DatagramInput& input : datagram_inputs_) {
-    if (!input.get_next_read_time) continue;
-    if (input.read_datagrams(now) != InputState::kDrained) {
-      queue_state = InputState::kPrimaryDrained;
-      next_poll_time = now;
-    } else if (const Time read_time = input.get_next_read_time(); read_time > now) {
-      next_poll_time = std::min(next_poll_time, read_time);
-    }
-  }
-  if (read_last_input_ && read_last_input_(now, queue_state)) next_poll_time = now;
-  input_state = std::max(input_state, queue_state);
-  if (now != start_time) {  // The sockets were last seen empty before the stall.
-    input_state = InputState::kBacklogged;
-    next_poll_time = start_time;
+  if (polled_input_) {
+    const Time start_time = now;
+    const auto [state, has_more_input] = polled_input_->Read(now);
+    // After a stall, the sockets were last seen empty before it.
+    input_state = now != start_time ? InputState::kBacklogged : std::max(input_state, state);
+    if (has_more_input || input_state != InputState::kDrained) next_poll_time = start_time;
   }
   next_poll_time = std::min(next_poll_time, core_->Poll(now, input_state));
   for (io::TunDevice* device : devices_) device->FlushPackets();
   for (const Output& output : outputs_) output.flush();
+  if (polled_input_ && next_poll_time > now && !polled_input_->TryStartSleep()) return now;
   return next_poll_time;
 }
 

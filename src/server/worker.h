@@ -24,18 +24,26 @@ class Worker final : private NodeCore, private DatagramSender {
   // A source of datagrams other than the worker's sockets.
   struct DatagramInput {
     int descriptor = -1;
-    // See io::EventLoop::Reader. It advances `now` if the thread has stalled since that reading.
-    std::function<InputState(Time& now)> read_datagrams;
+    std::function<InputState(Time now)> read_datagrams;  // See io::EventLoop::Reader.
     std::function<void(CounterMap& total)> add_drop_counters;
-    // Set if datagrams can arrive without an event on `descriptor`. They are then read before each
-    // poll, and at the returned time if that is in the future.
-    std::function<Time()> get_next_read_time;
   };
 
-  // Reads one batch after all other input of an iteration, of whose DatagramInputs `input_state` is
-  // the state. It treats `now` as DatagramInput does, and returns whether more remains, which is no
-  // backlog.
-  using LastReader = std::function<bool(Time& now, InputState input_state)>;
+  // Queues that cost no system call to read. Each iteration reads them after all other input.
+  class PolledInput {
+   public:
+    struct Result {
+      InputState state = InputState::kDrained;
+      bool has_more_input = false;  // Input that is no backlog remains.
+    };
+
+    virtual ~PolledInput() = default;
+    // Each event on it starts an iteration.
+    virtual int GetWakeupDescriptor() const = 0;
+    // Reads a bounded amount. It advances `now` if the thread has stalled since that reading.
+    virtual Result Read(Time& now) = 0;
+    // Returns false if input has arrived since Read() and will cause no event.
+    virtual bool TryStartSleep() = 0;
+  };
 
   // A destination of packets other than the worker's sockets and devices.
   struct Output {
@@ -58,8 +66,7 @@ class Worker final : private NodeCore, private DatagramSender {
   // Reads `device`, and flushes it after each poll. It must stay valid until Stop().
   absl::Status AddDevice(io::TunDevice& device, DeviceHandler handler);
   absl::Status AddDatagramInput(const DatagramInput& input);
-  // An event on `descriptor` starts an iteration.
-  absl::Status SetLastInput(int descriptor, LastReader read);
+  absl::Status SetPolledInput(std::unique_ptr<PolledInput> input);
   void AddOutput(Output output) { outputs_.push_back(std::move(output)); }
   void AddDropCounters(CounterMap& total);
 
@@ -84,7 +91,7 @@ class Worker final : private NodeCore, private DatagramSender {
   NodeCore* core_ = nullptr;
   std::vector<io::TunDevice*> devices_;
   std::vector<DatagramInput> datagram_inputs_;
-  LastReader read_last_input_;
+  std::unique_ptr<PolledInput> polled_input_;
   std::vector<Output> outputs_;
   std::vector<DatagramTrain> socket_trains_;
   std::thread thread_;

@@ -16,6 +16,8 @@ namespace {
 
 // While a worker has input.
 constexpr Duration kControlInterval = 2ms;
+// After the last input. The default heartbeat comes sooner, so it needs no wakeup of its own.
+constexpr Duration kMaxControlDelay = 20ms;
 
 store::ReplicaId GetPeerReplica(const wire::Link& link) {
   return {static_cast<ShardId>(link.GetPeer().node), link.GetPeerIncarnation()};
@@ -347,16 +349,19 @@ Time ShardWorker::Poll(Time now, InputState input_state) {
     const Time next_time = RunControlStep(input_state);  // It may request another.
     control_time_ = std::min(control_time_, next_time);
   } else {
-    deadline = std::min(FinishBatch(), tick_time);
-  }
-  Time oldest_held_arrival = kNever;
-  for (const auto& [id, slice] : slices_) {
-    oldest_held_arrival = std::min(oldest_held_arrival, slice->GetOldestHeldArrival());
+    deadline = std::min(FinishBatch(), last_control_time_ + kMaxControlDelay);
   }
   // New flows wait for the links' datagrams, and nothing waits for most of the data path's.
   deadline = std::min(deadline, context_.links.Flush(now));
-  return std::min({deadline, context_.data_path.Poll(now, input_state, oldest_held_arrival),
+  return std::min({deadline, context_.data_path.Poll(now, input_state, GetOldestHeldArrival()),
                    std::max(control_time_, now)});
+}
+
+Time ShardWorker::GetOldestHeldArrival() const {
+  Time arrival = kNever;
+  for (const auto& [id, slice] : slices_)
+    arrival = std::min(arrival, slice->GetOldestHeldArrival());
+  return arrival;
 }
 
 Time ShardWorker::FinishBatch() {

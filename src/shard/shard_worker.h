@@ -17,7 +17,7 @@ namespace shardnat::shard {
 //
 // An iteration whose input was only packets, close notices and the slices' logs visits just the
 // slices that had input, and sends their output. Timers, health and reconfiguration run in a
-// control step, which follows within a few milliseconds, and at once after any other input.
+// control step, which follows within 20 ms, and at once after any other input.
 class ShardWorker final : public NodeCore, private wire::LinkHandler, private DataPath::Handler {
  public:
   using SliceTable = absl::btree_map<SliceId, std::unique_ptr<HostedSlice>>;
@@ -56,6 +56,8 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler, private Da
   }
   Time Poll(Time now, InputState input_state) override;
 
+  // Of the oldest packet that waits in a slice, mostly for a commit, or kNever.
+  Time GetOldestHeldArrival() const;
   ShardStatus GetStatus(Time now) const;
   // The `overload` refusals, which belong to no slice.
   const CreditIssuer::RefusalCounts& GetOverloadRefusals() {

@@ -180,19 +180,33 @@ class FrameFinisher {
     const uint32_t queue_index =
         verdict_.worker_index + (verdict_.has_credit ? shard_.settings.worker_count : 0);
     if (!bpf::TryQueueFrame({&worker_queues, &queue_shares}, queue_index, header, frame_, offset,
-                            SelectWakeup(verdict_.hop.type != tunnel::Type::kHostMessage))) {
+                            bpf::Wakeup::kNever)) {
       verdict_.outcome =
           verdict_.has_credit ? Counter::kRefusedWithoutCredit : Counter::kWorkerQueueFull;
+    } else if (!IsBackgroundMessage()) {
+      WakeWorker();
     }
     return XDP_DROP;
   }
 
-  bpf::Wakeup SelectWakeup(bool is_urgent) const {
-    auto* wakeups =
-        bpf::FindValue<bpf::WakeupState>(&wakeup_states, uint32_t{verdict_.worker_index});
-    return wakeups == nullptr || wakeups->TakeWakeup(state_.now_ns, is_urgent)
-               ? bpf::Wakeup::kAlways
-               : bpf::Wakeup::kNever;
+  // Such a message waits for the worker's next iteration, which follows within a heartbeat.
+  bool IsBackgroundMessage() const {
+    using tunnel::MessageType;
+    constexpr uint64_t kTypeOffset = kDatagramOffset + offsetof(tunnel::AttachedHeader, stamp) +
+                                     offsetof(tunnel::Stamp, message_type);
+    const uint8_t* field = frame_.GetBegin() + kTypeOffset;
+    if (verdict_.hop.type != tunnel::Type::kHostMessage || field + 1 > frame_.GetEnd())
+      return false;
+    const MessageType type{*field};
+    return type != MessageType::kAnnouncement && type != MessageType::kMapRequest;
+  }
+
+  void WakeWorker() const {
+    const uint32_t index = verdict_.worker_index;
+    auto* wakeups = bpf::FindValue<bpf::WakeupState>(&wakeup_states, index);
+    if (wakeups != nullptr && wakeups->TakeWakeup(state_.now_ns, verdict_.has_credit)) {
+      bpf::WakeReader(&worker_queues, index);
+    }
   }
 
   bpf::Frame frame_;

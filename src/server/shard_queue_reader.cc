@@ -1,0 +1,92 @@
+#include "server/shard_queue_reader.h"
+
+#include "os/clock.h"
+
+namespace shardnat::server {
+namespace {
+
+constexpr size_t kMaxRecordsPerRead = 256;
+// A batch is prefetched together.
+constexpr size_t kRecordsPerBatch = 32;
+// The records of one read share a clock reading for this long.
+constexpr Duration kMaxClockReadingAge = 5ms;
+// Within this time after a first packet that waits for its commit, the next ones wait for that ack.
+// They then share its iteration, and their Creates share the datagram of its commit notice.
+constexpr Duration kAckWaitTime = 200us;
+
+// A queue also grows while the process is stopped. With a reading from before that, a packet would
+// pass the checks of its age and of the lease after a pause of any length. So this advances `now`.
+Time GetArrivalTime(const bpf::RecordHeader& header, Time& now) {
+  if (const Time time = os::ReadClock(); time - now > kMaxClockReadingAge) now = time;
+  return std::min(now, Time(Duration(header.arrival_time_ns)));
+}
+
+}  // namespace
+
+ShardQueueReader::ShardQueueReader(const fastpath::KernelFastPath& kernel, int worker_index,
+                                   shard::ShardWorker& core,
+                                   UnroutedPacketObserver observe_unrouted_packet)
+    : queue_(kernel.GetQueue(worker_index)),
+      first_packet_queue_(kernel.GetFirstPacketQueue(worker_index)),
+      wakeups_(kernel.GetWakeupState(worker_index)),
+      core_(core),
+      observe_unrouted_packet_(std::move(observe_unrouted_packet)) {}
+
+ShardQueueReader::Result ShardQueueReader::Read(Time& now) {
+  wakeups_.StartRead();
+  const InputState queue_state = ReadQueue(now);
+  const bool has_first_packets = ReadFirstPackets(now, queue_state);
+  if (const Time end = last_first_packet_time_ + kAckWaitTime;
+      now < end && core_.GetOldestHeldArrival() != kNever) {
+    wakeups_.DeferRecords(fastpath::ToNanoseconds(end));
+  }
+  return {queue_state, has_first_packets};
+}
+
+InputState ShardQueueReader::ReadQueue(Time& now) {
+  // A slow worker stops when `now` advances, and so returns to its sockets before acks time out.
+  const Time start_time = now;
+  for (size_t count = 0; count < kMaxRecordsPerRead && now == start_time;) {
+    const bpf::WorkerQueue::Batch& batch = queue_.ReadBatch(kRecordsPerBatch);
+    if (batch.bodies.empty()) return InputState::kDrained;
+    core_.ReceiveFromFastPath(
+        now, [&](Time, shard::DataPath& path) { path.PrefetchDatagrams(batch.bodies); });
+    for (size_t index = 0; index < batch.bodies.size(); ++index) {
+      HandleRecord(now, batch.headers[index], batch.bodies[index]);
+    }
+    if (batch.bodies.size() < kRecordsPerBatch) return InputState::kDrained;
+    count += batch.bodies.size();
+  }
+  return InputState::kPrimaryDrained;
+}
+
+void ShardQueueReader::HandleRecord(Time& now, const bpf::RecordHeader& header, Bytes body) {
+  const Time arrival_time = GetArrivalTime(header, now);
+  core_.ReceiveFromFastPath(now, [&](Time, shard::DataPath& path) {
+    switch (header.type) {
+      case bpf::RecordType::kDatagram:
+        return path.HandleDatagram(now, arrival_time, body);
+      case bpf::RecordType::kPlainPacket:
+        return path.HandlePlainPacket(arrival_time, body);
+      case bpf::RecordType::kEvent:
+        return;  // Only a router's program queues events.
+      case bpf::RecordType::kUnroutedPacket:
+        observe_unrouted_packet_(body);
+        return path.output().SendEgress(now, body, {arrival_time});
+    }
+  });
+}
+
+bool ShardQueueReader::ReadFirstPackets(Time& now, InputState queue_state) {
+  const auto handle_record = [&](const bpf::RecordHeader& header, Bytes body) {
+    const Time arrival_time = GetArrivalTime(header, now);
+    last_first_packet_time_ = now;
+    core_.ReceiveFromFastPath(
+        now, [&](Time, shard::DataPath& path) { path.HandleFirstPacket(now, arrival_time, body); });
+  };
+  return core_.ReadFirstPackets(now, queue_state, [&](size_t max_count) {
+    return first_packet_queue_.ReadRecords(max_count, handle_record);
+  });
+}
+
+}  // namespace shardnat::server
