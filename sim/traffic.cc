@@ -28,6 +28,7 @@ const Flow& Traffic::OpenFlow(const FlowSpec& spec) {
   const Flow& flow = flows_.emplace_back(Flow{flows_.size(), spec.vm.id, key, world_.now()});
   Connection& connection = connections_.emplace_back();
   connection.is_server_silent = spec.is_server_silent;
+  connection.icmp_code = spec.icmp_code;
   for (TcpEndpoint& endpoint : connection.endpoints) {
     endpoint.initial_sequence = static_cast<uint32_t>(world_.random()());
     endpoint.next_sequence = endpoint.initial_sequence + 1;
@@ -143,6 +144,7 @@ void Traffic::TransmitPacket(const Flow& flow, Side side, packet::PacketSpec spe
   }
   const auto id = static_cast<PacketId>(packets_.size());
   spec.protocol = flow.key.protocol;
+  spec.icmp_code = connections_[flow.index].icmp_code;
   spec.ip_id = static_cast<uint16_t>(id);  // An ICMP error need not quote the tag.
   spec.payload.assign(payload_size, static_cast<char>(id));
   AddPacketTag(spec, id);

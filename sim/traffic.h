@@ -23,6 +23,8 @@ struct FlowSpec {
   Endpoint remote{GetServerAddress(0), 443};
   uint16_t inside_port = 0;       // 0 takes the VM's next port.
   bool is_server_silent = false;  // The server does not answer a SYN.
+  // The fast path translates only pings with the code 0, so by default a ping needs a worker.
+  uint8_t icmp_code = 1;
 };
 
 // A packet that an endpoint received and no Flow sent: a test's own, or one from the gateway.
@@ -122,6 +124,7 @@ class Traffic {
   struct Connection {
     std::array<TcpEndpoint, 2> endpoints;  // By Side.
     bool is_server_silent = false;
+    uint8_t icmp_code = 0;
     bool answers_fin = false;
     bool is_dead = false;
     bool has_lost_entry = false;

@@ -40,6 +40,7 @@ FlowSpec Workload::DrawFlowSpec() {
                 .remote = {GetServerAddress(random_.DrawBelow(kWorkloadServerCount)),
                            DrawElement<uint16_t>(random_, {443, 443, 443, 53})}};
   spec.is_server_silent = spec.protocol == Protocol::kTcp && DrawBool(random_, 0.05);
+  spec.icmp_code = spec.remote.port == 53 ? 1 : 0;  // A ping has no other use for the port.
   return spec;
 }
 

@@ -16,8 +16,8 @@ inline constexpr size_t kTransportOffset = packet::ipv4::kMinHeaderSize;
 enum class PacketShape : uint8_t {
   kUnknownFlow,   // A fragment, or it has IP options or too few bytes.
   kUnsupported,   // It cannot belong to a session.
-  kKnownFlow,     // ICMP, or it is malformed, or its TTL has expired.
-  kTranslatable,  // TCP or UDP.
+  kKnownFlow,     // Other ICMP, or it is malformed, or its TTL has expired.
+  kTranslatable,  // TCP, UDP, an outbound echo request or an inbound echo reply.
 };
 
 // The endpoints are oriented as in packet::PacketView. They are set from kKnownFlow on.
@@ -73,7 +73,7 @@ inline PacketShape ReadQuotedFlow(const uint8_t* ip_header, const uint8_t* end,
 }
 
 inline bool IsTranslatable(const uint8_t* ip_header, const uint8_t* end,
-                           const PacketSummary& summary) {
+                           packet::Direction direction, const PacketSummary& summary) {
   const uint8_t* transport = ip_header + kTransportOffset;
   if (summary.size > end - ip_header || ip_header[packet::ipv4::kTtlOffset] <= 1 ||
       packet::ComputeIpChecksum(ip_header, kTransportOffset) != 0) {
@@ -83,24 +83,30 @@ inline bool IsTranslatable(const uint8_t* ip_header, const uint8_t* end,
     const size_t size = Load16(transport + packet::udp::kLengthOffset);
     return size >= packet::udp::kHeaderSize && kTransportOffset + size <= summary.size;
   }
-  if (summary.protocol != packet::Protocol::kTcp || transport + packet::tcp::kMinHeaderSize > end) {
-    return false;
+  if (summary.protocol == packet::Protocol::kIcmp) {
+    namespace icmp = packet::icmp;
+    const bool is_outbound = direction == packet::Direction::kOutbound;
+    return transport[0] == (is_outbound ? icmp::kEchoRequest : icmp::kEchoReply) &&
+           transport[icmp::kCodeOffset] == 0 &&
+           kTransportOffset + icmp::kHeaderSize <= summary.size;
   }
+  if (transport + packet::tcp::kMinHeaderSize > end) return false;
   const size_t header_size = packet::tcp::GetHeaderSize(transport);
   return header_size >= packet::tcp::kMinHeaderSize &&
          kTransportOffset + header_size <= summary.size;
 }
 
 // The untrusted packet lies between `ip_header` and `end`, and may be followed by padding.
-inline PacketSummary SummarizePacket(const uint8_t* ip_header, const uint8_t* end) {
+inline PacketSummary SummarizePacket(const uint8_t* ip_header, const uint8_t* end,
+                                     packet::Direction direction) {
   PacketSummary summary;
   if (!HasPlainHeader(ip_header, end)) return summary;
   summary.size = Load16(ip_header + packet::ipv4::kLengthOffset);
   if (!ReadFlow(ip_header, summary)) {
     summary.shape = ReadQuotedFlow(ip_header, end, summary);
   } else {
-    summary.shape = IsTranslatable(ip_header, end, summary) ? PacketShape::kTranslatable
-                                                            : PacketShape::kKnownFlow;
+    summary.shape = IsTranslatable(ip_header, end, direction, summary) ? PacketShape::kTranslatable
+                                                                       : PacketShape::kKnownFlow;
   }
   return summary;
 }

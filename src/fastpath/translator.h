@@ -1,8 +1,8 @@
 #pragma once
 
 // The fast path of a shard. This one header runs as the XDP program, in a worker for the packets
-// that bypass that program, and in the simulator. It translates the plain TCP and UDP packets of
-// committed sessions, and decides which other packets a worker gets.
+// that bypass that program, and in the simulator. It translates the plain TCP, UDP and echo packets
+// of committed sessions, and decides which other packets a worker gets.
 
 #include "fastpath/copy_rules.h"
 #include "fastpath/ip_id.h"
@@ -65,8 +65,8 @@ class Translator {
     const Sender sender = IdentifySender(hop.type, datagram, end);
     // XDP can compute the outer checksum only around a whole packet without options.
     if (hop.type != tunnel::Type::kDelivery ||
-        SummarizePacket(datagram + sizeof(tunnel::AttachedHeader), end).shape !=
-            PacketShape::kTranslatable) {
+        SummarizePacket(datagram + sizeof(tunnel::AttachedHeader), end, Direction::kInbound)
+                .shape != PacketShape::kTranslatable) {
       return PassToWorker(sender);
     }
     SelectWorker();
@@ -82,7 +82,7 @@ class Translator {
     tunnel::AttachedHeader& header = verdict_.delivery;
     header = LoadUnaligned<tunnel::AttachedHeader>(datagram);
     const TenantId tenant = header.attachment.tenant;
-    packet_ = SummarizePacket(ip_header, end);
+    packet_ = SummarizePacket(ip_header, end, Direction::kOutbound);
     slice_ = tables_.ReadSlice(slice_id_, now_ns_);
     if (packet_.shape == PacketShape::kTranslatable) {
       tables_.FindSession(
@@ -127,7 +127,7 @@ class Translator {
   }
 
   Counter ProcessInbound(uint8_t* ip_header, const uint8_t* end) {
-    packet_ = SummarizePacket(ip_header, end);
+    packet_ = SummarizePacket(ip_header, end, Direction::kInbound);
     if (packet_.shape == PacketShape::kUnsupported) return Counter::kUnsupportedPacket;
     if (packet_.shape == PacketShape::kUnknownFlow) {
       return PassToWorker(IdentifySource(TrafficClass::kUnknownReply, ip_header, end));
@@ -245,7 +245,13 @@ class Translator {
       RewriteHeaders<kDirection>(ip_header, Protocol::kTcp, packet::tcp::kMinHeaderSize);
     } else {
       if (transport + packet::udp::kHeaderSize > end) return false;
-      RewriteHeaders<kDirection>(ip_header, Protocol::kUdp, packet::udp::kHeaderSize);
+      static_assert(packet::icmp::kHeaderSize == packet::udp::kHeaderSize);
+      // The verifier needs constant offsets, and so a constant protocol.
+      if (packet_.protocol == Protocol::kUdp) {
+        RewriteHeaders<kDirection>(ip_header, Protocol::kUdp, packet::udp::kHeaderSize);
+      } else {
+        RewriteHeaders<kDirection>(ip_header, Protocol::kIcmp, packet::icmp::kHeaderSize);
+      }
     }
     tunnel::StoreShared(match_.session->last_packet_time, tunnel::ToCoarseTime(now_ns_));
     tables_.RecordPacket(slice_id_, tunnel::ToCoarseTime(now_ns_));

@@ -103,6 +103,39 @@ TEST_F(TranslatorTest, PacketsOfASessionAreTranslatedBothWays) {
   EXPECT_TRUE(tunnel::IsAuthentic(verdict.delivery, flow_.GetLocation().key, reply));
 }
 
+TEST_F(TranslatorTest, EchoRequestIsTranslatedOutboundAndItsReplyInbound) {
+  const TestFlow ping(2, Protocol::kIcmp);
+  worker_.AddSession(ping);
+  const TestBinding& binding = ping.binding;
+  EXPECT_EQ(SendOutbound(ping, {.payload = "data"}).outcome, Counter::kOutboundTranslated);
+  EXPECT_EQ(GetPacket<tunnel::AttachedHeader>(),
+            packet::BuildPacket({.protocol = Protocol::kIcmp,
+                                 .source = binding.GetPublicEndpoint(),
+                                 .destination = binding.GetRemoteEndpoint(),
+                                 .payload = "data",
+                                 .ttl = 63}));
+  EXPECT_EQ(SendInbound(ping, {.payload = "data"}).outcome, Counter::kInboundTranslated);
+  EXPECT_EQ(GetPacket<tunnel::HopHeader>(),
+            packet::BuildPacket({.protocol = Protocol::kIcmp,
+                                 .source = binding.GetRemoteEndpoint(),
+                                 .destination = binding.GetInsideEndpoint(),
+                                 .icmp_type = packet::icmp::kEchoReply,
+                                 .payload = "data",
+                                 .ttl = 63}));
+  EXPECT_EQ(SendOutbound(ping, {.icmp_code = 1}).outcome, Counter::kPassedToWorker);
+  EXPECT_EQ(SendInbound(ping, {.icmp_code = 1}).outcome, Counter::kPassedToWorker);
+}
+
+// With the identifier 0, it has the ports of the session's echo requests.
+TEST_F(TranslatorTest, OutboundEchoReplyIsNotTranslated) {
+  TestFlow ping(2, Protocol::kIcmp);
+  ping.binding.inside_port = 0;
+  worker_.AddSession(ping);
+  ExpectTranslated(ping);
+  EXPECT_EQ(SendOutbound(ping, {.icmp_type = packet::icmp::kEchoReply}).outcome,
+            Counter::kPassedToWorker);
+}
+
 TEST_F(TranslatorTest, OneSendersFloodLeavesTokensForOthersOfItsClass) {
   const auto make_lookup = [](uint32_t tenant) {
     Buffer datagram(200);

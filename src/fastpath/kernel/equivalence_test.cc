@@ -188,10 +188,12 @@ class EquivalenceTest : public os::NetworkNamespaceFixture,
   void ExpectEqualToWorker(Bytes original, PacketBuffer translated, Direction direction) {
     PacketBuffer expected = CopyBytes(original);
     const packet::PacketView view = packet::ParsePacket(original);
-    ASSERT_TRUE(view.kind == packet::PacketKind::kTcp || view.kind == packet::PacketKind::kUdp);
+    const bool is_outbound = direction == Direction::kOutbound;
+    using Kind = packet::PacketKind;
+    ASSERT_TRUE(view.kind == Kind::kTcp || view.kind == Kind::kUdp ||
+                view.kind == (is_outbound ? Kind::kEchoRequest : Kind::kEchoReply));
     ASSERT_FALSE(nat::IsTtlExpired(view));
     expected.resize(view.bytes.size());
-    const bool is_outbound = direction == Direction::kOutbound;
     for (uint32_t number = 0; number < kFlowCount; ++number) {
       const TestBinding binding = GetFlow(number).binding;
       if (!indexes_[number] || binding.protocol != view.flow_protocol) continue;
