@@ -101,51 +101,60 @@ def _count_syn_retransmissions(vm: Namespace) -> int:
 
 
 def _run_neighbor(testbed: Testbed, route: Route) -> Figures:
-    """Runs established UDP flows, new ones and TCP connections at once."""
+    """Runs established UDP flows, new ones, fragmented ones and TCP connections at once."""
     send_echoes = partial(run_traffic, testbed, route, "echo", SECONDS, UNPINNED)
     with ThreadPoolExecutor() as executor:
         established = executor.submit(send_echoes, rate=NEIGHBOR_RATE, flow_count=FLOW_COUNT)
         new = executor.submit(send_echoes, rate=NEIGHBOR_FLOW_RATE, opens_flows_first=False,
                               flow_count=2 * SECONDS * NEIGHBOR_FLOW_RATE)
+        fragmented = executor.submit(send_echoes, rate=NEIGHBOR_FLOW_RATE, packet_size=1500)
         connection_rate = run_wrk(route, connection_count=2)
     lost_counts = {"lost_of_established_flows": established.result().lost_count,
                    "lost_of_new_flows": new.result().lost_count,
+                   "lost_of_fragmented": fragmented.result().lost_count,
                    "lost_syns": _count_syn_retransmissions(route.vm)}
     return {"neighbor_lost_count": sum(lost_counts.values()), **lost_counts,
             "established_p99_ms": established.result().p99_round_trip_ms,
             "new_flow_p99_ms": new.result().p99_round_trip_ms,
+            "fragmented_p99_ms": fragmented.result().p99_round_trip_ms,
             "connections_per_second": connection_rate}
 
 
-def _measure_flood(arguments: ClusterArguments, kind: str, flow_count: int,
-                   lead_seconds: int) -> Figures:
+def _measure_flood(arguments: ClusterArguments, kind: str, lead_seconds: int = 1,
+                   **lane_settings: float) -> Figures:
     """The neighbor starts `lead_seconds` after the flood."""
     with open_testbed() as testbed:
         cpus = CpuAllocator(testbed).take_cpus(FLOOD_CPU_COUNT)
         cluster = LocalCluster(testbed, *arguments)
         flood_route = dataclasses.replace(cluster.add_vm(1), server_prefix=SILENT_PREFIX)
+        flood_route.vm.run_ip_commands(["link set vm1 mtu 1500"])
         neighbor_route = cluster.add_vm(2)
         start_servers(testbed, neighbor_route)
         flood_seconds = lead_seconds + SECONDS + 2
         with ThreadPoolExecutor() as executor:
             flood = executor.submit(run_traffic, testbed, flood_route, kind, flood_seconds, cpus,
-                                    rate=FLOOD_RATE / len(cpus), flow_count=flow_count)
+                                    rate=FLOOD_RATE / len(cpus), **lane_settings)
             time.sleep(lead_seconds)
             figures = _run_neighbor(testbed, neighbor_route)
         flood_rate = flood.result().sent_count / flood_seconds
         if flood_rate < 0.99 * FLOOD_RATE:
-            raise BenchmarkError(f"the flood reached {flood_rate:.0f} of {FLOOD_RATE} packets/s")
+            raise BenchmarkError(f"the flood reached {flood_rate:.0f} of {FLOOD_RATE} packets/s; "
+                                 f"the neighbor had {figures}")
         return figures
 
 
 def list_host_cases(binary: Path, settings: Sequence[str]) -> list[Case]:
     arguments = binary, settings
     measure_cpu_time = partial(_measure_cpu_time, arguments)
-    floods = {"udp_flood": ("udp_flood", FLOW_COUNT, 1),
-              "udp_flow_flood": ("udp_flood", MAX_FLOW_COUNT, 1),
-              "syn_flood": ("syn_flood", MAX_FLOW_COUNT, 1),
+    flood = partial(_measure_flood, arguments, flow_count=MAX_FLOW_COUNT)
+    floods = {"udp_flood": partial(flood, "udp_flood", flow_count=FLOW_COUNT),
+              "udp_flow_flood": partial(flood, "udp_flood"),
+              "syn_flood": partial(flood, "syn_flood"),
+              "ack_flood": partial(flood, "ack_flood"),
+              # These packets exceed the tunnel's MTU, so they go to the agent.
+              "oversize_flood": partial(flood, "udp_flood", packet_size=1500),
               # By then the tenant has all the ports that it can get.
-              "long_udp_flow_flood": ("udp_flood", MAX_FLOW_COUNT, 90)}
+              "long_udp_flow_flood": partial(flood, "udp_flood", lead_seconds=90)}
     return [
         Case("cpu", "microseconds_per_packet", {"shardnat": partial(measure_cpu_time, "tap"),
                                                 "peer": partial(measure_cpu_time, "vxlan")}),
@@ -154,6 +163,5 @@ def list_host_cases(binary: Path, settings: Sequence[str]) -> list[Case]:
         Case("scaling", "packets_per_second",
              {name: partial(_measure_rate, arguments, count)
               for name, count in (("eight_cpus", 8), ("one_cpu", 1), ("four_cpus", 4))}),
-        *(Case(name, "neighbor_lost_count",
-               {"shardnat": partial(_measure_flood, arguments, *flood)})
-          for name, flood in floods.items())]
+        *(Case(name, "neighbor_lost_count", {"shardnat": measure})
+          for name, measure in floods.items())]

@@ -24,6 +24,11 @@ constexpr Duration kReplyTimeout = 1s;
 // Without a rate, the lane keeps this many datagrams in flight.
 constexpr uint64_t kWindowSize = 8 * kLaneBatchSize;
 
+absl::Status SetOption(int socket, int level, int option, int value) {
+  return CheckSystemCall(setsockopt(socket, level, option, &value, sizeof(value)),
+                         "cannot set the socket option {} of level {}", option, level);
+}
+
 // The start of each payload.
 struct Request {
   uint64_t sequence;
@@ -64,10 +69,7 @@ class EchoLane {
   absl::Status OpenSockets() {
     RETURN_IF_ERROR(os::RunInNetworkNamespace(settings_.server_namespace, [&] {
       RETURN_IF_ERROR(AddSocket());
-      const int is_enabled = 1;
-      RETURN_IF_ERROR(CheckSystemCall(
-          setsockopt(sockets_[0].Get(), SOL_IP, IP_PKTINFO, &is_enabled, sizeof(is_enabled)),
-          "cannot set IP_PKTINFO"));
+      RETURN_IF_ERROR(SetOption(sockets_[0].Get(), SOL_IP, IP_PKTINFO, 1));
       sockaddr_in address{};
       socklen_t size = sizeof(address);
       getsockname(sockets_[0].Get(), reinterpret_cast<sockaddr*>(&address), &size);
@@ -124,10 +126,9 @@ class EchoLane {
     const int descriptor =
         sockets_.emplace_back(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0)).Get();
     RETURN_IF_ERROR(CheckSystemCall(descriptor, "cannot open a UDP socket"));
-    const int buffer_bytes = 64 << 20;
-    RETURN_IF_ERROR(CheckSystemCall(
-        setsockopt(descriptor, SOL_SOCKET, SO_RCVBUFFORCE, &buffer_bytes, sizeof(buffer_bytes)),
-        "cannot set SO_RCVBUFFORCE"));
+    RETURN_IF_ERROR(SetOption(descriptor, SOL_SOCKET, SO_RCVBUFFORCE, 64 << 20));
+    // Otherwise path MTU discovery would cost the first large datagram of each flow.
+    RETURN_IF_ERROR(SetOption(descriptor, SOL_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DONT));
     const sockaddr_in address = io::ToSocketAddress({});
     RETURN_IF_ERROR(CheckSystemCall(
         bind(descriptor, reinterpret_cast<const sockaddr*>(&address), sizeof(address)),

@@ -2,11 +2,13 @@
 
 #include "absl/status/statusor.h"
 #include "bench/vm_traffic/lane.h"
-#include "packet/flow_types.h"
 
 namespace shardnat::bench {
 
-// Sends UDP datagrams or TCP SYNs of 64 bytes from a VM, to each flow in turn, and reads no reply.
-absl::StatusOr<LaneResult> RunFloodLane(const LaneSettings& settings, packet::Protocol protocol);
+enum class FloodKind : uint8_t { kUdp, kSyn, kAck };
+
+// Sends packets from a VM to each flow in turn, and reads no reply. A `packet_size` of 0 gives 40
+// bytes.
+absl::StatusOr<LaneResult> RunFloodLane(const LaneSettings& settings, FloodKind kind);
 
 }  // namespace shardnat::bench

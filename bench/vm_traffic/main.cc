@@ -43,9 +43,11 @@ absl::StatusOr<LaneResult> RunLane(const TrafficSettings& settings, size_t index
   LaneSettings lane = settings.lane;
   lane.index = index;
   if (settings.kind == "echo") return RunEchoLane(lane);
-  if (settings.kind == "udp_flood") return RunFloodLane(lane, packet::Protocol::kUdp);
-  if (settings.kind == "syn_flood") return RunFloodLane(lane, packet::Protocol::kTcp);
-  return MakeInvalidArgument("kind is '{}'; expected echo, udp_flood or syn_flood", settings.kind);
+  if (settings.kind == "udp_flood") return RunFloodLane(lane, FloodKind::kUdp);
+  if (settings.kind == "syn_flood") return RunFloodLane(lane, FloodKind::kSyn);
+  if (settings.kind == "ack_flood") return RunFloodLane(lane, FloodKind::kAck);
+  return MakeInvalidArgument("kind is '{}'; expected echo, udp_flood, syn_flood or ack_flood",
+                             settings.kind);
 }
 
 nlohmann::json SummarizeLanes(const std::vector<LaneResult>& results) {
