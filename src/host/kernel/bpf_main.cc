@@ -21,6 +21,7 @@ SHARDNAT_BPF_ARRAY(vm_devices, host::VmDeviceEntry);
 SHARDNAT_BPF_SIZED_MAP(device_slots, BPF_MAP_TYPE_HASH, sizeof(uint32_t), sizeof(host::VmSlot), 0,
                        host::kVmSlotCount);
 SHARDNAT_BPF_SIZED_MAP(agent_queue, BPF_MAP_TYPE_RINGBUF, 0, 0, 0, host::kAgentQueueSize);
+SHARDNAT_BPF_ARRAY(queue_shares, host::QueueShare);
 SHARDNAT_BPF_ARRAY(underlay, host::UnderlayEntry);
 SHARDNAT_BPF_ARRAY(copy_ring, host::CopyRing);
 SHARDNAT_BPF_ARRAY(copy_chunks, host::CopyChunk);
@@ -51,6 +52,7 @@ struct KernelMemory {
     if constexpr (std::is_same_v<Entry, FlowCheckTimes>) map = &check_times;
     if constexpr (std::is_same_v<Entry, PacketCounters>) map = &counters;
     if constexpr (std::is_same_v<Entry, VmDeviceEntry>) map = &vm_devices;
+    if constexpr (std::is_same_v<Entry, QueueShare>) map = &queue_shares;
     if constexpr (std::is_same_v<Entry, UnderlayEntry>) map = &underlay;
     if constexpr (std::is_same_v<Entry, CopyRing>) map = &copy_ring;
     if constexpr (std::is_same_v<Entry, CopyChunk>) map = &copy_chunks;
@@ -72,6 +74,21 @@ int CallWithContext(uint32_t cpu_index, int failure, const auto& function) {
   auto* cpu = KernelMemory::GetEntry<CpuState>(cpu_index);
   if (host_entry == nullptr || cpu_counters == nullptr || cpu == nullptr) return failure;
   return function(Context{memory, *host_entry, *cpu_counters, cpu->packet}, *cpu);
+}
+
+// Queues `size` bytes from `queued`, unless its VM would use more than remains free. So a flood
+// leaves each other VM as much room as it has itself.
+bool TryQueueEvent(QueuedEvent& queued, uint64_t size) {
+  auto* share = KernelMemory::GetEntry<QueueShare>(queued.vm_slot);
+  if (share == nullptr) return false;
+  const uint64_t charge = std::max(size, QueueShare::kMinCharge);
+  const uint64_t read_byte_count = tunnel::LoadShared(share->read_byte_count);
+  const uint64_t share_size = tunnel::LoadShared(share->queued_byte_count) - read_byte_count;
+  const auto queue_size =
+      bpf::CallHelper<BPF_FUNC_ringbuf_query, uint64_t>(&agent_queue, uint64_t{BPF_RB_AVAIL_DATA});
+  if (share_size + charge + queue_size + size > kAgentQueueSize) return false;
+  queued.end_byte_count = __sync_fetch_and_add(&share->queued_byte_count, charge) + charge;
+  return bpf::CallHelper<BPF_FUNC_ringbuf_output>(&agent_queue, &queued, size, uint64_t{0}) == 0;
 }
 
 }  // namespace
@@ -115,26 +132,18 @@ SHARDNAT_BPF_FUNCTION RunFlowSteps(uint32_t cpu_index) {
   return 0;
 }
 
-// Queues the CPU's event, if it has one, with `packet_size` bytes of its buffer. Once the queue is
-// half full, each VM has a low rate, so that one VM's flood leaves room for the others.
+// Queues the CPU's event, if it has one, with `packet_size` bytes of its buffer.
 SHARDNAT_BPF_FUNCTION ReportEvent(uint32_t cpu_index, uint32_t packet_size) {
   return CallWithContext(cpu_index, 0, [packet_size](const Context& context, CpuState& cpu) {
-    constexpr uint64_t kCongestedNsPerByte = 4000;
     PacketState& state = context.state;
     if (state.event.kind == AgentEvent::Kind::kNone) {
       if (!state.verdict.wakes_agent) return 0;
       state.SetEvent(AgentEvent::Kind::kWakeup);
     }
-    cpu.queued_event = state.event;
-    const uint64_t size = sizeof(AgentEvent) + tunnel::HideValue(packet_size) % kMaxPacketSize;
-    auto* device = KernelMemory::GetEntry<VmDeviceEntry>(state.vm_slot);
-    const bool is_queued =
-        device != nullptr &&
-        (bpf::CallHelper<BPF_FUNC_ringbuf_query>(&agent_queue, uint64_t{BPF_RB_AVAIL_DATA}) <
-             kAgentQueueSize / 2 ||
-         device->queue_bytes.TryTakeToken(state.now_ns, size * kCongestedNsPerByte)) &&
-        bpf::CallHelper<BPF_FUNC_ringbuf_output>(&agent_queue, &cpu.queued_event, size,
-                                                 uint64_t{0}) == 0;
+    cpu.queued_event.vm_slot = state.vm_slot;
+    cpu.queued_event.event = state.event;
+    const bool is_queued = TryQueueEvent(
+        cpu.queued_event, sizeof(QueuedEvent) + tunnel::HideValue(packet_size) % kMaxPacketSize);
     if (packet_size == 0) return 0;
     is_queued ? context.counters.Add(HostCounter::kPacketsToAgent)
               : context.counters.Add(HostDrop::kAgentQueueFull);

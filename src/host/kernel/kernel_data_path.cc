@@ -109,12 +109,13 @@ absl::Status KernelDataPath::LoadObject() {
                            HostTables::GetEntryCount<Entry>(options_.flow_capacity, cpu_count));
   });
   object_->SetEntryCount("vm_devices", kVmSlotCount);
+  object_->SetEntryCount("queue_shares", kVmSlotCount);
   object_->SetEntryCount("cpu_states", cpu_count + 1);
   object_->SetEntryCount("copy_chunks",
                          std::max<size_t>(options_.copy_byte_count / CopyChunk::kSize, 1));
   if (const std::filesystem::path& directory = options_.pin_directory; !directory.empty()) {
     for (const char* name : kTableNames) object_->PinMap(name, directory);
-    object_->PinMap("agent_queue", directory);
+    for (const char* name : {"agent_queue", "queue_shares"}) object_->PinMap(name, directory);
     for (const char* name : {"vm_devices", "device_slots", "underlay"}) {
       object_->PinMap(name, directory.parent_path());
     }
@@ -133,6 +134,7 @@ absl::Status KernelDataPath::MapTables() {
   RETURN_IF_ERROR(status);
   tables_.emplace(spans, std::bind_front(&KernelDataPath::RunFlowCommand, this));
   ASSIGN_OR_RETURN(devices_, object_->MapArray<VmDeviceEntry>("vm_devices"));
+  ASSIGN_OR_RETURN(queue_shares_, object_->MapArray<QueueShare>("queue_shares"));
   ASSIGN_OR_RETURN(cpu_states_, object_->MapArray<CpuState>("cpu_states"));
 
   Random random = Random::CreateFromEntropy();
@@ -274,8 +276,12 @@ bool KernelDataPath::ReadEvents(EventVisitor visit) {
 
 int KernelDataPath::HandleRecord(void* data_path, void* record, size_t size) {
   auto& self = *static_cast<KernelDataPath*>(data_path);
-  const auto& event = *static_cast<const AgentEvent*>(record);
-  const Bytes packet = Bytes(static_cast<const uint8_t*>(record), size).subspan(sizeof(event));
+  const auto& [end_byte_count, vm_slot, event] = *static_cast<const QueuedEvent*>(record);
+  uint64_t& read_byte_count = self.queue_shares_[vm_slot].read_byte_count;
+  // Two CPUs can queue a VM's events in the other order.
+  tunnel::StoreShared(read_byte_count, std::max(read_byte_count, end_byte_count));
+  const Bytes packet =
+      Bytes(static_cast<const uint8_t*>(record), size).subspan(sizeof(QueuedEvent));
   self.event_packet_.assign(packet.begin(), packet.end());
   if (event.segment_size == 0) CompleteChecksum(self.event_packet_);
   (*self.visit_event_)(event, self.event_packet_);

@@ -105,13 +105,7 @@ class HostDevicesTest : public os::NetworkNamespaceFixture {
                   fabric_.emplace(io::UdpSocket::Open({kRouter.address, 7401}).value());
                   return absl::OkStatus();
                 }).ok());
-    ifreq request{};
-    std::ranges::copy("tap0", request.ifr_name);
-    request.ifr_flags = IFF_TAP | IFF_NO_PI | IFF_VNET_HDR;
-    tap_ = os::OpenFile("/dev/net/tun", O_RDWR).value();
-    ASSERT_EQ(ioctl(tap_.Get(), TUNSETIFF, &request), 0);
-    ASSERT_EQ(ioctl(tap_.Get(), TUNSETOFFLOAD, TUN_F_CSUM | TUN_F_TSO4), 0);
-    RunCommand("ip link set tap0 up");
+    OpenTap("tap0");
     StartAgent();
     // The neighbors and the VM's MAC address are known afterwards.
     SendFromVm(BuildOutbound({.protocol = Protocol::kUdp}));
@@ -122,6 +116,16 @@ class HostDevicesTest : public os::NetworkNamespaceFixture {
     NetworkNamespaceFixture::TearDown();
   }
 
+  // SendFromVm() and ReceiveAtVm() then use this device.
+  void OpenTap(const std::string& name) {
+    ifreq request{};
+    std::ranges::copy(name, request.ifr_name);
+    request.ifr_flags = IFF_TAP | IFF_NO_PI | IFF_VNET_HDR;
+    tap_ = os::OpenFile("/dev/net/tun", O_RDWR).value();
+    ASSERT_EQ(ioctl(tap_.Get(), TUNSETIFF, &request), 0);
+    ASSERT_EQ(ioctl(tap_.Get(), TUNSETOFFLOAD, TUN_F_CSUM | TUN_F_TSO4), 0);
+    RunCommand("ip link set " + name + " up");
+  }
   void StartAgent(uint32_t flow_capacity = 4096) {
     StopAgent();
     const auto directory = bpf::OpenPinDirectory(pins_.GetPath() / "host",
@@ -415,6 +419,34 @@ TEST_F(HostDevicesTest, FloodForTheAgentLeavesRoomInItsQueue) {
   EXPECT_LT(queued_size, kAgentQueueSize * 3 / 4);
   EXPECT_EQ(GetDropCount("agent_queue_full"),
             kAgentQueueSize / oversize.size() + 1 - queued_size / oversize.size());
+}
+
+TEST_F(HostDevicesTest, FloodForTheAgentCostsAnotherVmNoPacket) {
+  const PacketBuffer oversize = BuildOutbound({.payload = std::string(1400, 'x')});
+  for (size_t size = 0; size < kAgentQueueSize; size += oversize.size()) SendFromVm(oversize);
+  const uint64_t flood_drop_count = GetDropCount("agent_queue_full");
+  ASSERT_GT(flood_drop_count, 0);
+
+  constexpr VmId kOtherVm{8};
+  OpenTap("tap1");
+  ASSERT_EQ(agent_->AttachVm(
+                tunnel::IssueToken(kClusterKey, {kOtherVm, TenantId{2}, kInside.address}, kListen)),
+            absl::OkStatus());
+  ASSERT_EQ(path_->BindDevice(kOtherVm, if_nametoindex("tap1"), {}), absl::OkStatus());
+  ASSERT_EQ(path_->AttachToVmDevice(if_nametoindex("tap1")), absl::OkStatus());
+  // Together the bursts exceed the queue, so its share must shrink as the agent reads.
+  constexpr size_t kBurstCount = 8;
+  constexpr size_t kBurstSize = 2000;
+  size_t read_count = 0;
+  for (size_t burst = 0; burst < kBurstCount; ++burst) {
+    for (size_t count = 0; count < kBurstSize; ++count) SendFromVm(oversize);
+    while (!path_->ReadEvents([&](const AgentEvent& event, Bytes /*packet*/) {
+      read_count += event.packet.id.attachment.vm == kOtherVm;
+    })) {
+    }
+  }
+  EXPECT_EQ(read_count, kBurstCount * kBurstSize);
+  EXPECT_EQ(GetDropCount("agent_queue_full"), flood_drop_count);
 }
 
 TEST_F(HostDevicesTest, NewProgramsAndNewTablesLoseNoPacket) {

@@ -19,7 +19,6 @@ struct alignas(8) VmDeviceEntry {
   VmId vm;
   uint32_t interface_index;  // 0 without a device.
   uint64_t mac_address;      // The VM's, from its frames. Its first byte is the lowest.
-  TokenBucket queue_bytes;   // Applies while the agent's queue is congested.
   FrameRules rules;
 };
 
@@ -70,18 +69,33 @@ struct CopyChunk {
   alignas(64) std::array<uint8_t, kSize + CopyRecord::GetSize(1 << 16)> bytes;
 };
 
-// The agent's queue holds AgentEvents, each followed by its packet.
+// The agent's queue holds QueuedEvents, each followed by its packet.
 inline constexpr uint32_t kAgentQueueSize = 16 << 20;
+
+// The part of that queue that the VM in one VmSlot uses. Both counts only grow. An event states
+// where it ends, so the next one repairs the count of an agent that was killed or of a lost event.
+struct QueueShare {
+  // A small event takes the agent about as long as one of this size.
+  static constexpr uint64_t kMinCharge = 1024;
+
+  uint64_t queued_byte_count;
+  uint64_t read_byte_count;  // Only the agent writes it.
+};
+struct QueuedEvent {
+  uint64_t end_byte_count;  // The share's `queued_byte_count` with this event.
+  VmSlot vm_slot;
+  AgentEvent event;
+};
 
 // One CPU's working memory. The one after the last CPU's has the agent's FlowCommand.
 struct alignas(64) CpuState {
   PacketState packet;
   FrameHead frame_head;  // The stack allows no unaligned access.
   alignas(8) std::array<uint8_t, 128> outer_headers;
-  AgentEvent queued_event;  // These two are adjacent.
+  QueuedEvent queued_event;  // These two are adjacent.
   MessageBuffer buffer;
 };
-static_assert(offsetof(CpuState, buffer) == offsetof(CpuState, queued_event) + sizeof(AgentEvent));
+static_assert(offsetof(CpuState, buffer) == offsetof(CpuState, queued_event) + sizeof(QueuedEvent));
 static_assert(offsetof(PacketState, head) ==
               offsetof(PacketState, header) + sizeof(tunnel::AttachedHeader));
 
