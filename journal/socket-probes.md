@@ -103,6 +103,17 @@ A model tester's workload, on four VMs: plain, lossy, masquerading, and behind a
 | Default; none of agents | 1,004,887 | 110, with such faults | 4 | Three such servers, which are now probed once a SYN cookie has expired. One socket vanished after the server's FIN, which now counts as unfinished |
 | Short; shards, pauses and moves, with the data path in the kernel | 1,010,904 | | 2 | Not traced. Both were in VMs with conntrack, 140 s after the last close |
 
+`tests/e2e/measure_churn.py` now has that workload, with default timeouts, SYN cookies on two servers, and faults of shards, routers, agents and moves:
+
+| Seed | Connections | Leftovers | Failed connections |
+|---|---|---|---|
+| 1, before the last three sections' changes | 1,001,000 | 0 after 61 s | 2 |
+| 2 | 1,045,000 | 1 after 129 s. Its server's socket was still in the listener's queue, which the script now closes | 9 |
+| 3 | 1,015,000 | 0 after 183 s. The tenants' counts equal the 3,223 sessions, and all 3,200 live connections deliver | 7 |
+
+So the two untraced leftovers did not recur. Three of the failed connections were traced: a replayed handshake ACK had opened an empty connection at a server with SYN cookies,
+and the script's thread waited on that one. All were on those two servers.
+
 The runs before probes waited only 12 s, so some of their leftovers still had a socket.
 
 ## What stays undecidable

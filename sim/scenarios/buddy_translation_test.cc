@@ -100,5 +100,47 @@ TEST(BuddyTranslationTest, SegmentFollowsItsReferralWhicheverShardHasCrashed) {
   }
 }
 
+// The commit comes too late for the first packet. The buddy learns of it before any later record,
+// and translates the second packet, which the owner does not see.
+TEST(BuddyTranslationTest, LateCommitEndsNoSessionThatTheBuddyHasUsed) {
+  for (const Protocol protocol : {Protocol::kUdp, Protocol::kIcmp, Protocol::kTcp}) {
+    SCOPED_TRACE(GetName(protocol));
+    Options options;
+    options.shard.slice.first_packet_timeout = 100ms;  // As for a packet that has waited before.
+    options.shard.slice.renewal_commit_timeout = 50ms;
+    OwnershipScenario sim(options);
+    const auto hold_acks_for = [&](Duration duration) {
+      return sim.network().HoldMessages(SelectReplicationMessages(
+          kShardB, kShardA, [&sim, end_time = sim.now() + duration](const auto& message) {
+            return std::holds_alternative<replication::Ack>(message) && sim.now() < end_time;
+          }));
+    };
+    const auto first_acks = hold_acks_for(80ms);
+    const Flow& flow = sim.traffic().OpenFlow(sim.MakeFlowSpec(protocol));
+    sim.RunFor(80ms);
+    // This flow's commit makes the owner repeat its lost commit notice.
+    const auto second_acks = hold_acks_for(55ms);
+    sim.traffic().OpenFlow(sim.MakeFlowSpec());
+    sim.RunFor(1ms);
+    sim.CutLinks({kShardA}, {kAllRouters});
+    sim.RunFor(54ms);
+    const auto log_loss = sim.network().DropMessages(SelectReplicationMessages(
+        kShardA, kShardB,
+        [](const auto& message) { return std::holds_alternative<replication::Segment>(message); }));
+    for (const auto acks : {first_acks, second_acks}) {
+      sim.network().RemoveRule(acks);
+      sim.RunFor(3ms);
+    }
+    sim.traffic().SendPacket(flow, Side::kVm);
+    sim.RunFor(1ms);
+    const std::optional<Endpoint> public_endpoint = flow.public_endpoint;
+    EXPECT_TRUE(public_endpoint || protocol != Protocol::kUdp);
+    sim.network().RemoveRule(log_loss);
+    sim.RunFor(1s);
+    EXPECT_TRUE(!public_endpoint || sim.ProbeFlow(flow, Side::kServer));
+    EXPECT_TRUE(sim.ProbeFlow(flow, Side::kVm));
+  }
+}
+
 }  // namespace
 }  // namespace shardnat::sim

@@ -208,10 +208,12 @@ void Ownership::HandleSessionConfirmed(Time now, nat::Session& session, bool is_
   const WaitQueues::ReleaseHandler handle = [this](Time release_time, TransitPacket& packet) {
     if (!TryRefuseLatePacket(release_time, packet)) ProcessPacket(release_time, packet);
   };
-  // A new session ends if all of its packets are refused. A restored one may have a live flow.
+  // A new session ends if all of its SYNs are refused. A restored one may have a live flow, and so
+  // may any but TCP: the buddy translates a datagram as soon as it learns of this commit.
   if (is_new && RefuseLatePackets(now, {WaitCause::kCreateCommit}, id)) {
     queues_.ReleaseFrontPacket(now, {WaitCause::kCreateCommit}, handle);
-  } else if (is_new && !RefuseLatePackets(now, key, id)) {
+  } else if (is_new && session.protocol == packet::Protocol::kTcp &&
+             !RefuseLatePackets(now, key, id)) {
     table_.nat().logger().EndSession(now, session, nat::EndReason::kAbandoned);
     return;
   }
