@@ -53,6 +53,8 @@ def _start_rig(testbed: Testbed, options: ClusterOptions) -> tuple[Rig, list[Pat
     switch_cpus = allocator.take_awake_cpus(max(2, options.queue_count))
     for name, node in cluster.nodes.items():
         steer_link(node, queue_cpus, cluster.switch, switch_cpus, name, MEASURED_POLL_INTERVAL_US)
+        # Each shard's first worker sends on its first queue.
+        switch_cpus = [*switch_cpus[1:], switch_cpus[0]]
     generator = start_traffic(testbed, cluster, allocator.take_cpus(options.lane_count), FLOW_COUNT)
 
     def set_cap(tenant: int) -> None:

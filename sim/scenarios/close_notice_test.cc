@@ -134,6 +134,20 @@ TEST(CloseNoticeTest, OneMessageAcksAllVmsOfAHost) {
   EXPECT_EQ(sim.network().GetMatchCount(acks), 1);  // A repeated notice would get another.
 }
 
+TEST(CloseNoticeTest, AcksWaitForTheHostsNextNotices) {
+  OwnershipScenario sim;
+  sim.ConnectFlows(40);
+  for (const Flow& flow : sim.traffic().flows()) {
+    sim.traffic().CloseFlow(flow, Side::kVm);
+    sim.RunFor(100ms);
+  }
+  const Network::RuleId acks =
+      sim.network().ImpairMessages(SelectMessages(tunnel::MessageType::kCloseAcks), {});
+  sim.RunFor(kClosedTimeout + 20s);
+  EXPECT_EQ(CountAllSessions(sim), 0);
+  EXPECT_LE(sim.network().GetMatchCount(acks), 4s / tunnel::kMaxCloseAckDelay + 2);
+}
+
 TEST(CloseNoticeTest, ReplyInTransitAtTheTimeoutKeepsItsSession) {
   OwnershipScenario sim;
   FlowSpec spec = sim.MakeFlowSpec(Protocol::kUdp);

@@ -16,6 +16,7 @@ constexpr size_t kMaxNoticeCount = 128;
 constexpr size_t kMaxProbedCount = 64;
 
 constexpr Duration kFirstRetryDelay = 500ms;
+static_assert(kFirstRetryDelay > tunnel::kMaxCloseAckDelay + 2 * kTick);
 constexpr int kMaxRetryDoublingCount = 2;
 // A VM that has ignored a RST shows it with a delayed ACK at the latest (RFC 9293 section 3.8.6.3).
 constexpr Duration kMaxAckDelay = 500ms;

@@ -7,35 +7,53 @@
 
 namespace shardnat::shard {
 
-void CloseAckSender::SendQueuedAcks(Time now) {
-  for (const tunnel::CloseAck& ack : queued_acks_) vms_.PrefetchVm(ack.vm);
-  addressed_acks_.clear();
-  fastpath::VmLocation location;
-  for (uint32_t index = 0; index < queued_acks_.size(); ++index) {
-    const VmId vm = queued_acks_[index].vm;
-    if (index == 0 || vm != queued_acks_[index - 1].vm) location = vms_.Locate(vm);
+void CloseAckSender::QueueAcks(std::span<const tunnel::CloseAck> acks) {
+  for (const tunnel::CloseAck& ack : acks) vms_.PrefetchVm(ack.vm);
+  for (const tunnel::CloseAck& ack : acks) {
+    const fastpath::VmLocation location = vms_.Locate(ack.vm);
     if (location.is_known) {
-      addressed_acks_.push_back(
-          {fastpath::PackEndpoint(location.attachment.GetHostEndpoint()), index});
+      const uint64_t host = fastpath::PackEndpoint(location.attachment.GetHostEndpoint());
+      groups_[(MixBits(host) >> 32) % kGroupCount].push_back({host, ack});
     } else {
       drops_.Add(ShardDrop::kUnknownVm);
     }
   }
-  std::sort(addressed_acks_.begin(), addressed_acks_.end());
+}
 
-  for (auto next = addressed_acks_.begin(); next != addressed_acks_.end();) {
+void CloseAckSender::SendDueAcks(Time now) {
+  // A late worker catches up over several calls.
+  constexpr size_t kMaxAckCount = 512;
+  next_turn_time_ = std::max(next_turn_time_, now - tunnel::kMaxCloseAckDelay);
+  for (size_t count = 0; next_turn_time_ <= now && count < kMaxAckCount;
+       next_turn_time_ += kTurnInterval) {
+    std::vector<AddressedAck>& acks = groups_[next_group_++ % kGroupCount];
+    count += acks.size();
+    SendGroup(now, acks);
+  }
+}
+
+void CloseAckSender::SendGroup(Time now, std::vector<AddressedAck>& acks) {
+  std::ranges::sort(acks, {}, &AddressedAck::host);
+  for (auto next = acks.begin(); next != acks.end();) {
+    const uint64_t host = next->host;
     message_.clear();
-    for (const uint64_t host = next->host; next != addressed_acks_.end() && next->host == host &&
-                                           message_.size() < tunnel::kMaxCloseAckCount;
+    for (; next != acks.end() && next->host == host && message_.size() < tunnel::kMaxCloseAckCount;
          ++next) {
-      message_.push_back(queued_acks_[next->index]);
+      message_.push_back(next->ack);
     }
     // The choice varies, so that a VM whose newest key the host lacks cannot block the others.
-    const VmId signing_vm = message_[MixBits(fastpath::ToNanoseconds(now)) % message_.size()].vm;
-    hosts_.SendToHost(now, vms_.Locate(signing_vm), tunnel::MessageType::kCloseAcks,
-                      wire::EncodeRecords(message_));
+    const fastpath::VmLocation signer =
+        vms_.Locate(message_[MixBits(fastpath::ToNanoseconds(now)) % message_.size()].vm);
+    // If that VM has left meanwhile, the host repeats the notices of the others.
+    if (signer.is_known && fastpath::PackEndpoint(signer.attachment.GetHostEndpoint()) == host) {
+      hosts_.SendToHost(now, signer, tunnel::MessageType::kCloseAcks,
+                        wire::EncodeRecords(message_));
+    }
   }
-  queued_acks_.clear();
+  // A burst must not keep its memory.
+  const bool is_oversized = acks.capacity() > 4 * acks.size() + tunnel::kMaxCloseAckCount;
+  acks.clear();
+  if (is_oversized) acks.shrink_to_fit();
 }
 
 }  // namespace shardnat::shard

@@ -162,7 +162,7 @@ void DataPath::RunTimers(Time now) {
   RunMaintenance(now);
   credits_.Poll(now);
   fastpath::RaiseMapVersion(tables_, placement::GetVersion(maps_.map()));
-  close_acks_.SendQueuedAcks(now);
+  close_acks_.SendDueAcks(now);
   hosts_.Poll(now);
 }
 

@@ -17,6 +17,7 @@
 // slice's replicas that such a packet is stale, so it opens no session which no host knows.
 
 #include <array>
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 
@@ -51,6 +52,9 @@ static_assert(sizeof(CloseAck) == 32);
 inline constexpr size_t kMaxCloseNoticeCount = 48;
 inline constexpr size_t kMaxCloseAckCount =
     kMaxCloseNoticeCount * sizeof(CloseNotice) / sizeof(CloseAck);
+
+// A shard collects a host's acks for this long, so the host must repeat a notice later than that.
+inline constexpr std::chrono::milliseconds kMaxCloseAckDelay{320};
 
 // The body of a kAccepted that answers a kHello: the timeouts of the VM's tenant. The last ones to
 // arrive apply, also to existing flows. A host that has none for a VM sends no notice for it, and
