@@ -95,6 +95,11 @@ void Object::PinMap(const char* map_name, const std::filesystem::path& directory
   SHARDNAT_CHECK(bpf_map__set_pin_path(GetMap(map_name), (directory / map_name).c_str()) == 0);
 }
 
+void Object::DisablePrograms() {
+  bpf_program* program = nullptr;
+  bpf_object__for_each_program(program, object_) bpf_program__set_autoload(program, false);
+}
+
 absl::Status Object::Load() {
   return CheckLibraryCall(
       [&] { return bpf_object__load(object_); },

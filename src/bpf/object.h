@@ -34,6 +34,9 @@ class Object {
   // See bpf/pin_directory.h.
   void PinMap(const char* map_name, const std::filesystem::path& directory);
 
+  // Load() then only creates the maps.
+  void DisablePrograms();
+
   // Creates the maps and loads the program, which needs CAP_BPF, CAP_NET_ADMIN and CAP_PERFMON.
   absl::Status Load();
 

@@ -42,7 +42,8 @@ std::string FormatNeighborCommand(const Machine& neighbor) {
 // Connects the machines from `first_new_index` on to each other and to the earlier ones.
 absl::Status ConnectMachines(const Manifest& manifest, size_t first_new_index) {
   const std::vector<Machine>& machines = manifest.machines;
-  ASSIGN_OR_RETURN(const UnderlaySwitch underlay, UnderlaySwitch::Open(manifest));
+  ASSIGN_OR_RETURN(const UnderlaySwitch underlay,
+                   UnderlaySwitch::Open(manifest, /*loads_programs=*/true));
   const std::vector<Machine> borders = manifest.GetMachines(MachineKind::kBorder);
   return os::RunInParallel(machines.size(), [&](size_t index) {
     const bool is_new = index >= first_new_index;

@@ -94,11 +94,12 @@ absl::Status AddTransmitQueues(const path& network_namespace, const std::string&
 
 }  // namespace
 
-absl::StatusOr<UnderlaySwitch> UnderlaySwitch::Open(const Manifest& manifest) {
+absl::StatusOr<UnderlaySwitch> UnderlaySwitch::Open(const Manifest& manifest, bool loads_programs) {
   ASSIGN_OR_RETURN(auto programs, bpf::Object::Open(bpf::GetUnderlaySwitchPrograms()));
   ASSIGN_OR_RETURN(const os::FileDescriptor map, FindPortMap(manifest));
   programs->SetEntryCount("ports", kSwitchPortCount);
   if (map.Get() >= 0) programs->ReuseMap("ports", map.Get());
+  if (!loads_programs) programs->DisablePrograms();
   RETURN_IF_ERROR(programs->Load());
   ASSIGN_OR_RETURN(const std::span<SwitchPort> ports, programs->MapArray<SwitchPort>("ports"));
   return UnderlaySwitch(manifest, std::move(programs), ports);

@@ -32,7 +32,9 @@ struct Link {
 class UnderlaySwitch {
  public:
   // Creates the switch if the operator's namespace has none. `manifest` must outlive the result.
-  static absl::StatusOr<UnderlaySwitch> Open(const Manifest& manifest);
+  // Only ConnectMachine() needs `loads_programs`. Their verification can take 250 ms, which would
+  // delay a fault.
+  static absl::StatusOr<UnderlaySwitch> Open(const Manifest& manifest, bool loads_programs = false);
 
   // Creates the eth0 of `machine`, and sets it up. A remote machine only gets its route.
   absl::Status ConnectMachine(const Machine& machine) const;
