@@ -1,6 +1,7 @@
 #include "bpf/chunked_array.h"
 
 #include <bpf/bpf.h>
+#include <sched.h>
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
 #include <unistd.h>
@@ -76,6 +77,10 @@ absl::StatusOr<os::FileDescriptor> ChunkedArray::CreateChunkMap() const {
 }
 
 absl::Status ChunkedArray::AddChunk(uint32_t chunk_index) const {
+  // This thread has inherited the CPU of a pinned worker, with which it should run in parallel.
+  if (cpu_set_t cpus; sched_getaffinity(getpid(), sizeof(cpus), &cpus) == 0) {
+    sched_setaffinity(0, sizeof(cpus), &cpus);
+  }
   // The template has the memory of a chunk, so it serves as the first.
   os::FileDescriptor new_map;
   if (chunk_index != 0) {
@@ -105,9 +110,16 @@ std::shared_future<absl::Status> ChunkedArray::StartChunk(uint32_t chunk_index) 
   return chunk;
 }
 
+bool ChunkedArray::IsStarted(uint32_t chunk_index) {
+  const std::scoped_lock lock(mutex_);
+  return chunks_[chunk_index].valid();
+}
+
 bool ChunkedArray::ProvideEntry(uint32_t index) {
   constexpr Duration kPollInterval = 100us;
+  constexpr uint32_t kBurstChunkCount = 3;
   const uint32_t chunk_index = index / layout_.entries_per_chunk;
+  const bool was_started = IsStarted(chunk_index);
   const std::shared_future<absl::Status> chunk = StartChunk(chunk_index);
   if (index % layout_.entries_per_chunk >= layout_.entries_per_chunk / 2 &&
       chunk_index + 1 < chunks_.size()) {
@@ -119,6 +131,9 @@ bool ChunkedArray::ProvideEntry(uint32_t index) {
     uint32_t map_id = 0;
     if (bpf_map_lookup_elem(object_->GetMapDescriptor(map_name_), &chunk_index, &map_id) == 0)
       return true;
+    // A snapshot fills a chunk faster than one thread clears the next.
+    const uint32_t end = std::min<size_t>(chunk_index + 1 + kBurstChunkCount, chunks_.size());
+    for (uint32_t next = chunk_index + 1; was_started && next < end; ++next) StartChunk(next);
   }
   if (!chunk.get().ok()) spdlog::error("{}", std::string(chunk.get().message()));
   return chunk.get().ok();

@@ -54,6 +54,7 @@ class ChunkedArray {
 
   absl::StatusOr<os::FileDescriptor> CreateChunkMap() const;
   // Returns the result of AddChunk(), which it starts in a thread unless that has been done.
+  bool IsStarted(uint32_t chunk_index);
   std::shared_future<absl::Status> StartChunk(uint32_t chunk_index);
   absl::Status AddChunk(uint32_t chunk_index) const;
 

@@ -27,8 +27,16 @@ absl::Status SessionReplica::Restore(Time now, const SavedTable& saved) {
   }
   while (ports.GetNextDeadline() <= table_.clock().ToTick(now))
     ports.EndDueQuarantines(table_.clock().ToTick(now));
-  for (const Session* saved_session : saved.sessions) {
-    ASSIGN_OR_RETURN(const Session* session, table_.RestoreSession(now, *saved_session));
+  for (size_t index = 0; index < saved.sessions.size(); ++index) {
+    constexpr size_t kPrefetchDistance = 6;
+    const Session& later =
+        *saved.sessions[std::min(index + kPrefetchDistance, saved.sessions.size() - 1)];
+    table_.PrefetchFlow(later.GetFlow());
+    table_.PrefetchEndpoint(later.GetPublicEndpoint());
+    if (table_.GetPortSpace().Contains(later.GetPublicEndpoint())) {
+      ports.PrefetchQuarantine(table_.GetPortSpace().ToIndex(later.GetPublicEndpoint()));
+    }
+    ASSIGN_OR_RETURN(const Session* session, table_.RestoreSession(now, *saved.sessions[index]));
     if (session->status != SessionStatus::kLive)
       logger_.AddUnconfirmedSession(table_.GetId(*session));
   }
