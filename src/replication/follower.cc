@@ -87,6 +87,10 @@ void Follower::HandleSegment(Time now, store::ReplicaId sender, const Segment& s
     Send(sender.shard, RecordNotice{record});
   }
   if (!stream_->IsInstalled()) records_.former_replicas().HandleSnapshot(now);
+  // The echoed ack may have preceded the segment by an idle log's interval.
+  if (segment.echoed_time > now - 1min && segment.echoed_time <= now) {
+    round_trip_time_ = now - segment.echoed_time - context_.settings.keepalive_interval;
+  }
   const absl::Status status = stream_->HandleSegment(now, segment);
   lease_end_time_ = stream_->GetLeaseEndTime(lease_end_time_);
   if (stream_->IsInstalled()) {
@@ -168,10 +172,8 @@ std::optional<Promotion> Follower::FindPromotion(Time now) {
   }
   const FailureDetector::Attempt& attempt = detector_.last_takeover_attempt();
   const bool is_own_swap = attempt.generation == record.generation;
-  const bool is_due =
-      is_own_swap || detector_.IsVerifyingSwap() ||
-      now >= handoff_start_ + kHandoffWaitFactor * context_.settings.handoff_timeout ||
-      !context_.environment.GetPeerLink(record.id, record.buddy->shard).is_up;
+  const bool is_due = is_own_swap || detector_.IsVerifyingSwap() || now >= GetHandoffDeadline() ||
+                      !context_.environment.GetPeerLink(record.id, record.buddy->shard).is_up;
   if (!has_stepped_down && !(is_due && detector_.VerifySwap(now))) return std::nullopt;
   return is_own_swap ? TakeOver(now, attempt.cause, attempt.start_time)
                      : TakeOver(now, "did not finish its handoff", handoff_start_);
@@ -229,8 +231,7 @@ Time Follower::Poll(Time now) {
     if (notice_timer_.ConsumeExpiry(now)) Send(record.buddy->shard, RecordNotice{record});
     deadline = std::min(deadline, notice_timer_.deadline());
     if (detector_.IsVerifyingSwap()) return deadline;
-    return std::min(deadline,
-                    handoff_start_ + kHandoffWaitFactor * context_.settings.handoff_timeout);
+    return std::min(deadline, GetHandoffDeadline());
   }
   // A learner's acks have ended with its process, and only they would get it a Release.
   if (resumed_ && !stream_ && !records_.IsRecorded()) {
@@ -245,6 +246,11 @@ Time Follower::Poll(Time now) {
     return std::min(deadline, notice_timer_.deadline());
   }
   return deadline;
+}
+
+Time Follower::GetHandoffDeadline() const {
+  return handoff_start_ +
+         kHandoffWaitFactor * GetHandoffTimeout(context_.settings, round_trip_time_);
 }
 
 uint64_t Follower::GetOfferedGeneration() const {

@@ -72,6 +72,7 @@ class Follower {
 
  private:
   bool MayBecomeRecorded() const;
+  Time GetHandoffDeadline() const;
   void DiscardTable();
   void Send(ShardId shard, const Message& message);
   std::optional<Promotion> FindPromotion(Time now);
@@ -103,6 +104,7 @@ class Follower {
 
   // Since when the record names this replica as the owner, by a swap that it did not submit.
   Time handoff_start_ = kNever;
+  Duration round_trip_time_{};  // A lower bound, from the latest segment.
   std::optional<StepDown> step_down_;
   RetransmissionTimer notice_timer_;
 };

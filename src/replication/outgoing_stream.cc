@@ -14,7 +14,8 @@ constexpr SnapshotLimits kUrgentLimits{.chunks_per_flush = 64,
                                        .window_per_millisecond = 24,
                                        .max_queueing_delay = 10ms};
 // At most 10 MB/s, in bursts that delay the packets of either shard by about 0.1 ms.
-constexpr SnapshotLimits kPacedLimits{.chunks_per_flush = 4, .window = 32, .chunk_interval = 128us};
+constexpr SnapshotLimits kPacedLimits{
+    .chunks_per_flush = 4, .window = 32, .window_per_millisecond = 8, .chunk_interval = 128us};
 
 // The window of one snapshot grows from this size. The first chunks cost the follower most,
 // because nearly every entry touches a new page of the staging table.
@@ -129,12 +130,17 @@ void OutgoingStream::EndSnapshot() {
 }
 
 bool OutgoingStream::CanQueueSnapshotChunk(const SnapshotLimits& limits) const {
-  const auto transit_count = static_cast<size_t>(limits.window_per_millisecond *
-                                                 ToMilliseconds(sender_.GetMinRoundTripTime()));
-  const size_t max_window = sender_.GetQueueingDelay() < limits.max_queueing_delay
-                                ? kWindowSegmentCount
-                                : kWindowSegmentCount / 2;
-  const bool are_acks_late = sender_.last_ack_delay() > context_.settings.ack_timeout / 4;
+  // A smaller window cannot shorten the path's own delay, which varies in proportion to its length.
+  const Duration path_delay = sender_.GetMinRoundTripTime();
+  const auto transit_count =
+      static_cast<size_t>(limits.window_per_millisecond * ToMilliseconds(path_delay));
+  const bool is_queue_short =
+      limits.max_queueing_delay > 0s &&
+      sender_.GetQueueingDelay() < std::max(limits.max_queueing_delay, path_delay / 2);
+  const size_t max_window = is_queue_short ? kWindowSegmentCount : kWindowSegmentCount / 2;
+  const Duration timeout = context_.settings.ack_timeout;
+  const bool are_acks_late =
+      sender_.last_ack_delay() > std::min(2 * path_delay + timeout / 4, timeout * 3 / 4);
   const size_t shared_window = are_acks_late ? kLateSnapshotWindow : limits.window + transit_count;
   const size_t window = std::min({max_window, GetShare(shared_window, GetSharingCount()),
                                   kInitialSnapshotWindow + transit_count / GetSharingCount() +

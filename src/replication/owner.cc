@@ -78,7 +78,12 @@ std::optional<FormerOwnership> Owner::Reconcile(Time now) {
   // The buddy acks this epoch until it gets the StepDown, as if neither knew of the swap yet.
   log_.StartClosing();
   log_.AppendDeferredRecords(now);
-  handoff_deadline_ = std::min(handoff_deadline_, now + context_.settings.handoff_timeout);
+  const OutgoingStream* buddy = log_.buddy();
+  const Duration round_trip_time = buddy != nullptr && buddy->GetProgress()
+                                       ? buddy->last_ack_time() - buddy->GetProgress()->time
+                                       : 0s;
+  handoff_deadline_ =
+      std::min(handoff_deadline_, now + GetHandoffTimeout(context_.settings, round_trip_time));
   if (log_.GetUncommittedCount() == 0) return Stop(now, TableOrigin::kHandedOff);
   if (now >= handoff_deadline_ || log_.GetProtection(now) != Protection::kProtected) {
     return Stop(now, TableOrigin::kAbortedHandoff);

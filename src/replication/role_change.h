@@ -2,9 +2,19 @@
 
 // What one role of a replica passes to the next.
 
+#include <algorithm>
+
 #include "replication/replicated_state.h"
+#include "replication/settings.h"
 
 namespace shardnat::replication {
+
+// For how long the owner in a handoff waits for the commit of its log. An aborted handoff costs a
+// snapshot, which takes longest on the slowest path.
+inline Duration GetHandoffTimeout(const Settings& settings, Duration round_trip_time) {
+  return settings.handoff_timeout +
+         3 * std::clamp<Duration>(round_trip_time, 0s, settings.ack_timeout);
+}
 
 // From follower to owner.
 struct Promotion {
