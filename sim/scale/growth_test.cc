@@ -125,6 +125,29 @@ TEST(RouterShareTest, OneSlowRouteOfManyDoesNotMoveTheHostsToOneRouter) {
             1);
 }
 
+TEST(RouterShareTest, OnlyFastRouterOfManyGetsABoundedShareOfTheHosts) {
+  constexpr int kRouterCount = 16;
+  constexpr int kHostCount = 64;
+  Simulation simulation({.router_count = kRouterCount, .host_count = kHostCount});
+  for (int host = 0; host < kHostCount; ++host) simulation.ConnectFlow({simulation.GetVm(1, host)});
+  for (int router = 1; router < kRouterCount; ++router) {
+    simulation.network().ImpairMessages({.from = {Node::Router(router)}, .to = {kAllHosts}},
+                                        {.delay = 60ms});
+  }
+  simulation.RunFor(4s);
+  const auto has_packet = [](const Message& message) {
+    return ContainsFrame(message.datagram, FrameType::kOutbound);
+  };
+  const int host_count = CountDatagrams(
+      simulation, {.from = {kAllHosts}, .to = {Node::Router(0)}, .filter = has_packet}, [&] {
+        for (const Flow& flow : simulation.traffic().flows())
+          simulation.traffic().SendPacket(flow, Side::kVm);
+        simulation.RunFor(5ms);
+      });
+  EXPECT_GT(host_count, kHostCount / kRouterCount);
+  EXPECT_LE(host_count, 5 * kHostCount / kRouterCount);
+}
+
 TEST(AnnouncementTest, AddedShardGetsNoAnnouncementOfTheVmsThatWereAttached) {
   Simulation simulation({.host_count = 10, .tenant_count = 10});
   simulation.RunFor(1s);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <vector>
 
 #include "base/mix_bits.h"
 #include "tunnel/host_probe_key.h"
@@ -20,6 +21,9 @@ constexpr int kMissCount = 4;
 constexpr Duration kIdleProbeInterval = 500ms;
 // Only for the status, which also has to show the silence of all routers. It spans two probes.
 constexpr Duration kMaxReportedSilence = kIdleProbeInterval + 50ms;
+// A host avoids slow paths only among this many routers of its own. If most routers are slow, the
+// others then get a bounded multiple of their share, and not the load that would slow them too.
+constexpr size_t kCandidateCount = 3;
 
 }  // namespace
 
@@ -66,13 +70,19 @@ void RouterPaths::SelectRouter() {
   // Until a router answers, an earlier agent's choice is the best guess.
   const bool is_starting = first_echo_time_ == kNever;
   const RouterChoice previous = GetRouterChoice(host_);
-  const auto get_rank = [&](const auto& entry) {
-    const auto& [id, router] = entry;
-    return std::tuple(router.is_listed, router.state.GetRank(),
+  const auto get_preference = [&](NextHopId id) {
+    const Router& router = routers_.at(id);
+    return std::tuple(router.is_listed, router.state.IsUp(), router.state.route_count,
                       is_starting && router.endpoint == Endpoint{previous.address, previous.port},
                       id == first_choice, MixBits(uint64_t{ToNumber(path_)} << 32 | id));
   };
-  selected_router_ = std::ranges::max_element(routers_, {}, get_rank)->first;
+  std::vector<NextHopId> candidates;
+  for (const auto& [id, router] : routers_) candidates.push_back(id);
+  std::ranges::sort(candidates, std::greater(), get_preference);
+  candidates.resize(std::min(candidates.size(), kCandidateCount));
+  selected_router_ = *std::ranges::max_element(candidates, {}, [this](NextHopId id) {
+    return std::pair(routers_.at(id).is_listed, routers_.at(id).state.GetRank());
+  });
   const Router& router = routers_.at(selected_router_);
   RouterChoice choice{router.endpoint.address, router.endpoint.port,
                       static_cast<uint8_t>(selected_router_)};

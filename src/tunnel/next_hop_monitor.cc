@@ -61,7 +61,8 @@ void NextHopMonitor::HandleEcho(Time now, NextHopId id, const Probe& echo) {
   next_hop.miss_count = 0;
   const size_t index = echo.round - next_hop.rounds.front().round;
   const Time probe_time = next_hop.rounds[index].probe_time;
-  if (std::exchange(next_hop.late_tick_count, 0) >= settings_.miss_count && advance == 1) {
+  if (std::exchange(next_hop.late_tick_count, 0) >= settings_.miss_count && advance == 1 &&
+      now - probe_time <= next_hop.quality.GetMaxRoundTrip()) {
     next_hop.stalls.RecordStall(now, now - probe_time);
   }
   if (!next_hop.is_up) {
@@ -242,6 +243,7 @@ void NextHopMonitor::EndRound(Time now, NextHopId id, NextHop& next_hop) {
                              .start_time = std::exchange(next_hop.round_start_time, now),
                              .probe_time = now});
   RecountLastRound(id, next_hop);
+  replay_budget_.RecordDatagrams(now, next_hop.rounds.back().datagram_count);
   next_hop.quality.RecordProbe(now);
   delegate_.SendProbe(id, round);
 }
@@ -255,7 +257,11 @@ void NextHopMonitor::RecountLastRound(NextHopId id, NextHop& next_hop) {
 void NextHopMonitor::ReplayRound(NextHopId id, EndedRound& round) {
   if (!round.MayBeReplayed()) return;
   const Replay replay{id, round.round, std::exchange(round.class_mask, 0), round.start_time};
-  if (!next_hops_.at(id).quality.IsCongested()) delegate_.ReplayDatagrams(replay);
+  if (next_hops_.at(id).quality.IsCongested()) return;
+  // Of a confirmed round, only the worker's few datagrams are sent again.
+  if (replay.class_mask != EndedRound().class_mask ||
+      replay_budget_.TryCharge(round.datagram_count))
+    delegate_.ReplayDatagrams(replay);
 }
 
 void NextHopMonitor::ReportState(Time now, NextHopId id, NextHop& next_hop) {
@@ -298,10 +304,10 @@ bool NextHopMonitor::IsOverdue(Time now, const NextHop& next_hop) {
 bool NextHopMonitor::DeservesWitnesses(Time now, NextHopId id, const NextHop& next_hop) const {
   // With the shortest rounds, witnesses add nothing to the rate of probes under load.
   if (settings_.min_round_duration <= settings_.probe_interval) return true;
-  constexpr Duration kMaxAllowance = PathQuality::kMaxRoundTrip / 2;
+  const Duration max_allowance = next_hop.quality.GetMaxRoundTrip() / 2;
   const Duration allowance = HasUnconfirmedDatagrams(id, next_hop)
-                                 ? std::min(4 * next_hop.round_trip_deviation, kMaxAllowance)
-                                 : kMaxAllowance;
+                                 ? std::min(4 * next_hop.round_trip_deviation, max_allowance)
+                                 : max_allowance;
   return GetUnansweredProbeTime(next_hop) < now - next_hop.round_trip - allowance;
 }
 

@@ -12,6 +12,7 @@
 #include "tunnel/format.h"
 #include "tunnel/path_health.h"
 #include "tunnel/path_quality.h"
+#include "tunnel/replay_budget.h"
 #include "tunnel/stall_history.h"
 
 namespace shardnat::tunnel {
@@ -197,6 +198,7 @@ class NextHopMonitor {
   Random random_;
   Delegate& delegate_;
   std::map<NextHopId, NextHop> next_hops_;
+  ReplayBudget replay_budget_;
   // When the latest probe with an echo was sent.
   std::array<Time, kKindCount> answered_probe_times_ = {Time::min(), Time::min()};
   Time earliest_tick_time_ = Time::min();

@@ -161,6 +161,19 @@ class NextHopMonitorTest : public testing::Test, private NextHopMonitor::Delegat
   Time deadline_;
 };
 
+TEST_F(NextHopMonitorTest, AlternatingQueuesDuplicateLittleMoreThanATenth) {
+  // Each next hop in turn has a queue of 100 ms, which looks like a failure.
+  for (int turn = 0; turn < 80; ++turn) {
+    receivers_[turn % 2].one_way_delay = 50ms;
+    receivers_[1 - turn % 2].one_way_delay = 100us;
+    RunFor(40ms, /*is_sending=*/true);
+  }
+  RunFor(200ms);
+  EXPECT_EQ(CountDatagramsFinished(0), 0);
+  EXPECT_GT(CountDatagramsFinished(2), 0);
+  EXPECT_LT(CountDatagramsFinished(2), datagrams_.size() * 15 / 100);
+}
+
 TEST_F(NextHopMonitorTest, HealthyPathMakesNoDuplicateAndIdlesAgain) {
   worker_period_ = 3;
   RunFor(1s, /*is_sending=*/true);

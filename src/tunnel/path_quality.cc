@@ -23,14 +23,14 @@ constexpr int kHoldDownGrowthFactor = 6;
 
 void PathQuality::RecordProbe(Time now) {
   if (late_time_ == kNever && ++unanswered_probe_count_ == kLateProbeCount) {
-    late_time_ = now + GetMaxRoundTrip(now);
+    late_time_ = now + GetEchoTimeout(now);
   }
 }
 
 void PathQuality::RecordEcho(Time now, Duration round_trip, uint32_t probe_count) {
   if (now >= sample_end_) EndSample(now);
   if (now < hold_down_end_) idle_round_trip_ = round_trip;
-  const bool is_timely = round_trip <= GetMaxRoundTrip(now);
+  const bool is_timely = round_trip <= GetEchoTimeout(now);
   if (is_timely) {
     unanswered_probe_count_ = 0;
     late_echo_count_ = 0;
@@ -52,10 +52,10 @@ void PathQuality::RecordDatagrams(uint32_t sent_count, uint32_t lost_count) {
 
 // The end of a hold-down returns all load at once. If the path cannot carry it, the queue keeps
 // growing for a round trip after it has reached the limit.
-Duration PathQuality::GetMaxRoundTrip(Time now) const {
+Duration PathQuality::GetEchoTimeout(Time now) const {
   return now >= hold_down_end_ && now < hold_down_end_ + health_period_
-             ? std::min(idle_round_trip_ + kMaxRoundTrip / 2, kMaxRoundTrip)
-             : kMaxRoundTrip;
+             ? std::min(idle_round_trip_ + GetMaxRoundTrip() / 2, GetMaxRoundTrip())
+             : GetMaxRoundTrip();
 }
 
 uint64_t PathQuality::Tally::GetExcessiveLossCount() const {

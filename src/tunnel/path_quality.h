@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/time.h"
@@ -10,11 +11,11 @@ namespace shardnat::tunnel {
 // is neither. See journal/path-health.md.
 class PathQuality {
  public:
-  // A later echo counts as lost. The limit is lower just after a hold-down.
-  static constexpr Duration kMaxRoundTrip = 50ms;
-
   // Samples and hold-downs scale with `health_period`.
   explicit PathQuality(Duration health_period) : health_period_(health_period) {}
+
+  // A later echo counts as lost. The limit is lower just after a hold-down.
+  Duration GetMaxRoundTrip() const { return std::max<Duration>(50ms, health_period_ / 20); }
 
   void RecordProbe(Time now);
   // `probe_count` includes the probes since the previous echo, which are lost.
@@ -23,7 +24,7 @@ class PathQuality {
   void RecordOvertakenEcho() { probes_.lost_count -= probes_.lost_count != 0; }
   void RecordDatagrams(uint32_t sent_count, uint32_t lost_count);
 
-  // Whether none of the last probes had an echo within kMaxRoundTrip.
+  // Whether none of the last probes had an echo within GetMaxRoundTrip().
   bool IsLate(Time now) const { return now >= late_time_; }
   bool IsDegraded(Time now) const { return IsLate(now) || now < hold_down_end_; }
   // Unlike IsDegraded(), it does not last through a hold-down.
@@ -46,7 +47,7 @@ class PathQuality {
     uint64_t lost_count = 0;
   };
 
-  Duration GetMaxRoundTrip(Time now) const;
+  Duration GetEchoTimeout(Time now) const;
   void EndSample(Time now);
 
   Duration health_period_;

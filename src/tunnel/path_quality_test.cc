@@ -43,6 +43,14 @@ TEST_F(PathQualityTest, ToleratesSlightLossAndDelay) {
   EXPECT_FALSE(quality_.NeedsProbes(now_));
 }
 
+TEST_F(PathQualityTest, LongerHealthPeriodToleratesALongerRoundTrip) {
+  quality_ = PathQuality(4s);
+  RunFor(10s, {.round_trip = 200ms});
+  EXPECT_FALSE(IsDegraded());
+  RunFor(1s, {.round_trip = 201ms});
+  EXPECT_TRUE(IsDegraded());
+}
+
 TEST_F(PathQualityTest, OutageOfAnyLengthCausesNoHoldDown) {
   for (const Duration length : {100ms, 600ms, 30'000ms}) {
     RunFor(1s, {});

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "base/time.h"
-#include "tunnel/path_quality.h"
 
 namespace shardnat::tunnel {
 
@@ -14,7 +13,6 @@ class StallHistory {
   static constexpr Duration kWindow = 1s;
 
   void RecordStall(Time now, Duration duration) {
-    if (duration > PathQuality::kMaxRoundTrip) return;
     is_recurring_ = last_time_ > now - kWindow;
     last_time_ = now;
     if (duration < longest_duration_ && longest_time_ > now - kWindow) return;
@@ -22,7 +20,7 @@ class StallHistory {
     longest_time_ = now;
   }
 
-  // At most PathQuality::kMaxRoundTrip. One stall alone gives 0.
+  // One stall alone gives 0.
   Duration GetJitter(Time now) const {
     return is_recurring_ && last_time_ > now - kWindow ? longest_duration_ : Duration();
   }
