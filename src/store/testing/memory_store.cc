@@ -14,7 +14,12 @@ TransactionResult MemoryStore::Execute(const Transaction& transaction) {
       });
   if (conditions_hold && !transaction.writes.empty()) {
     ++revision_;
-    for (const auto& [key, value] : transaction.writes) entries_[key] = {key, value, revision_};
+    for (const auto& [key, value] : transaction.writes) {
+      KeyValue& entry = entries_[key];
+      keys_by_revision_.erase({entry.revision, key});
+      keys_by_revision_.emplace(revision_, key);
+      entry = {key, value, revision_};
+    }
   }
   TransactionResult result{conditions_hold ? Outcome::kApplied : Outcome::kRejected, revision_};
   for (const std::string& key : transaction.reads) result.reads.push_back(ReadKey(key));
@@ -28,9 +33,11 @@ KeyValue MemoryStore::ReadKey(const std::string& key) const {
 
 std::vector<KeyValue> MemoryStore::ListChanges(Revision revision) const {
   std::vector<KeyValue> changes;
-  for (const auto& [key, entry] : entries_) {
-    if (entry.revision > revision) changes.push_back(entry);
+  for (auto entry = keys_by_revision_.lower_bound({revision + 1, ""});
+       entry != keys_by_revision_.end(); ++entry) {
+    changes.push_back(entries_.at(entry->second));
   }
+  std::ranges::sort(changes, {}, &KeyValue::key);
   return changes;
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <map>
+#include <set>
+#include <utility>
 #include <vector>
 
 #include "store/transaction.h"
@@ -21,6 +23,7 @@ class MemoryStore {
  private:
   Revision revision_ = 1;
   std::map<std::string, KeyValue> entries_;
+  std::set<std::pair<Revision, std::string>> keys_by_revision_;  // One for each entry.
 };
 
 }  // namespace shardnat::store
