@@ -7,6 +7,8 @@
 #include "absl/time/clock.h"
 #include "base/status.h"
 #include "operations/vm_recorder.h"
+#include "os/polling.h"
+#include "store/cluster_state_builder.h"
 
 namespace shardnat::load {
 namespace {
@@ -14,6 +16,7 @@ namespace {
 // Far below etcd's limit of 128 operations in a transaction.
 constexpr size_t kMaxBatchSize = 32;
 constexpr Duration kStoreTimeout = 5s;
+constexpr Duration kRetryInterval = 50ms;
 
 // Removes records of distinct pages from the front of `records`, and writes them in one
 // transaction.
@@ -26,17 +29,25 @@ absl::Status WriteBatch(operations::OperatorClient& client, std::deque<store::Vm
     keys.push_back(std::move(key));
     batch.push_back(records.front());
   }
-  const auto plan = [&](const store::ClusterState& state) {
+  // Unlike ApplyChange(), this does not list the cluster's map and slices for each batch.
+  return os::RetryWhileUnavailable(kStoreTimeout, kRetryInterval, [&]() -> absl::Status {
+    ASSIGN_OR_RETURN(auto pages, client.GetStore().Execute({.reads = keys}, kStoreTimeout));
+    std::erase_if(pages.reads, [](const store::KeyValue& page) { return page.revision == 0; });
+    const store::ClusterStatePointer state =
+        store::ClusterStateBuilder().ApplyChanges(pages.revision, pages.reads);
     store::Transaction total;
     for (const store::VmRecord& record : batch) {
-      store::Transaction transaction = PlanVmRecord(state.vms, record);
+      store::Transaction transaction = PlanVmRecord(state->vms, record);
       std::ranges::move(transaction.conditions, std::back_inserter(total.conditions));
       std::ranges::move(transaction.writes, std::back_inserter(total.writes));
-      std::ranges::move(transaction.reads, std::back_inserter(total.reads));
     }
-    return total;
-  };
-  return client.GetStore().ApplyChange(plan, kStoreTimeout, keys).status();
+    if (total.writes.empty()) return absl::OkStatus();
+    ASSIGN_OR_RETURN(const auto result, client.GetStore().Execute(total, kStoreTimeout));
+    return result.outcome == store::Outcome::kApplied
+               ? absl::OkStatus()
+               : absl::UnavailableError(
+                     "the VMs' records conflict with concurrent changes in etcd");
+  });
 }
 
 absl::Status WriteRecords(operations::OperatorClient& client,

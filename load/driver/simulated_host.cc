@@ -68,6 +68,7 @@ absl::Status SimulatedHost::StartAgent() {
     RETURN_IF_ERROR(agent_->AttachVm(token));
   context_.loop.RequestPoll(core_id_);
   is_paused_ = false;
+  agent_deadline_ = Time::min();
   if (std::exchange(is_reading_, true)) return absl::OkStatus();
   if (context_.capture != nullptr) {
     context_.capture->AddHostPort(socket_.GetLocalEndpoint().port, context_.config.id);
@@ -152,7 +153,8 @@ Time SimulatedHost::Poll(Time /*now*/, InputState input_state) {
       agent_->Receive(now, {&datagram, 1});
     }
   }
-  return std::min(agent_->Poll(now, input_state), delay_line_.GetNextDueTime());
+  if (now >= agent_deadline_) agent_deadline_ = agent_->Poll(now, input_state);
+  return std::min(agent_deadline_, delay_line_.GetNextDueTime());
 }
 
 void SimulatedHost::ReceiveDatagram(Time now, const Datagram& datagram) {
@@ -165,11 +167,13 @@ void SimulatedHost::ReceiveDatagram(Time now, const Datagram& datagram) {
 }
 
 void SimulatedHost::HandleEvent(const host::AgentEvent& event, Bytes packet) {
+  agent_deadline_ = Time::min();
   if (event.kind != host::AgentEvent::Kind::kWakeup)
     QueueInput({event, {packet.begin(), packet.end()}});
 }
 
 void SimulatedHost::QueueInput(QueuedInput input) {
+  agent_deadline_ = Time::min();
   if (queued_inputs_.size() < kMaxQueuedInputCount) queued_inputs_.push_back(std::move(input));
   context_.loop.RequestPoll(core_id_);
 }

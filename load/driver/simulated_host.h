@@ -98,6 +98,7 @@ class SimulatedHost final : public NodeCore, private DatagramSender, private hos
   std::unique_ptr<host::HostAgent> agent_;
   bool is_paused_ = false;
   bool is_reading_ = false;
+  Time agent_deadline_ = Time::min();  // As in a real host, a forwarded packet does not wake it.
   Time map_hold_end_;
   std::vector<QueuedInput> queued_inputs_;  // For the agent's next Poll().
   std::map<Endpoint, uint64_t> sent_byte_counts_;

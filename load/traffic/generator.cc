@@ -166,18 +166,26 @@ void Generator::OpenFlow(Micros now, const FlowArrival& arrival) {
 bool Generator::AnswerKeepalive(uint32_t vm, const PacketFields& keepalive) {
   const Flow* flow = context_.GetFlows().FindFlow(
       InsideTuple{vm, /*is_udp=*/false, keepalive.source, keepalive.destination.port});
-  if (flow == nullptr || keepalive.destination.address != config_.population.vms[vm].address) {
+  // A host whose packets are lost can outlast the hold time of a tuple. That is rare enough for a
+  // scan.
+  const auto had_tuple = [&](const FlowRecord& record) {
+    return record.vm == vm && !record.is_udp && record.inside_port == keepalive.destination.port &&
+           record.GetServerEndpoint() == keepalive.source;
+  };
+  if (keepalive.destination.address != config_.population.vms[vm].address ||
+      (flow == nullptr &&
+       std::ranges::none_of(context_.GetRecorder().GetRecord().flows, had_tuple))) {
     return false;
   }
   PacketFields answer{.source = keepalive.destination,
                       .destination = keepalive.source,
                       .sequence = keepalive.acknowledgment,
                       .tcp_flags = kTcpRst};
-  if (flow->phase != FlowPhase::kStopped) {
+  if (flow != nullptr && flow->phase != FlowPhase::kStopped) {
     answer.sequence = flow->GetStream(Side::kVm).next_sequence;
     answer.acknowledgment = flow->GetStream(Side::kServer).received_sequence;
     answer.tcp_flags = kTcpAck;
-  } else if (!flow->record.is_closed) {
+  } else if (flow != nullptr && !flow->record.is_closed) {
     return true;  // An abandoned flow sends nothing more.
   }
   PacketBuffer buffer;

@@ -112,9 +112,11 @@ struct VmPacketCapture final : PacketOutput {
 TEST(GeneratorTest, BareAckIsMisdeliveredUnlessAFlowOfTheVmHasItsEndpoints) {
   Workload workload = CreateSmallWorkload();
   workload.flow_classes.clear();
+  workload.phases.measure = 60s;
   const Population population = CreatePopulation(workload, /*seed=*/1);
   const Internet internet = CreateInternet(workload, /*seed=*/1, 0, 1).value();
-  const auto count_misdeliveries = [&](uint32_t address_offset, uint16_t port_offset) {
+  const auto count_misdeliveries = [&](uint32_t address_offset, uint16_t port_offset,
+                                       Micros delay = 0s) {
     VmPacketCapture output;
     Generator generator(
         {workload, population, internet, 1, 0, DivideHosts(population, std::array{1}).front(), {}},
@@ -127,12 +129,17 @@ TEST(GeneratorTest, BareAckIsMisdeliveredUnlessAFlowOfTheVmHasItsEndpoints) {
     ack.destination.address.value += address_offset;
     ack.destination.port += port_offset;
     PacketBuffer buffer;
-    generator.ReceiveAtVm(now, output.last_vm, EncodeUntaggedSegment(ack, buffer));
+    const uint32_t vm = output.last_vm;
+    for (const Micros end = now + delay; now < end; now += 2ms) generator.RunTimers(now);
+    generator.ReceiveAtVm(now, vm, EncodeUntaggedSegment(ack, buffer));
     return generator.FinishRecord().defect_counts[static_cast<size_t>(PacketDefect::kMisdelivered)];
   };
   EXPECT_EQ(count_misdeliveries(/*address_offset=*/0, /*port_offset=*/0), 0);
   EXPECT_EQ(count_misdeliveries(/*address_offset=*/0, /*port_offset=*/1000), 1);
   EXPECT_EQ(count_misdeliveries(/*address_offset=*/1, /*port_offset=*/0), 1);
+  // The connect has failed, and its tuple is free again.
+  EXPECT_EQ(count_misdeliveries(/*address_offset=*/0, /*port_offset=*/0, 50s), 0);
+  EXPECT_EQ(count_misdeliveries(/*address_offset=*/0, /*port_offset=*/1000, 50s), 1);
 }
 
 TEST(GeneratorTest, ConnectFailsAfterFourSyns) {
