@@ -77,6 +77,7 @@ void RouterPaths::SelectRouter() {
                       id == first_choice, MixBits(uint64_t{ToNumber(path_)} << 32 | id));
   };
   std::vector<NextHopId> candidates;
+  candidates.reserve(routers_.size());
   for (const auto& [id, router] : routers_) candidates.push_back(id);
   std::ranges::sort(candidates, std::greater(), get_preference);
   candidates.resize(std::min(candidates.size(), kCandidateCount));
