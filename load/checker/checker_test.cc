@@ -232,11 +232,13 @@ TEST_F(CheckerTest, MedianStallTakesTheLongestStallOfEachFault) {
   EXPECT_EQ(GetMetric(kMedianFaultStallMs), 20);
 }
 
-TEST_F(CheckerTest, StallOfARestartedHostStartsWithItsNewProcess) {
+TEST_F(CheckerTest, DeadHostAgentExcusesNoStallOrLoss) {
   AddFlow(5s, 70s).is_inbound_probe = true;
   record_.probe_gaps = {{{9995ms, 12040ms}, 0, true}};
   AddEvent(Action::kRestartHosts, {10s, 12s}, {Role::kHost, {0}, true});
-  EXPECT_EQ(GetMetric(kInboundStallMs), 40);
+  EXPECT_EQ(GetMetric(kUnaffectedStallMs), 2035);
+  record_.lost_packets.push_back({11s, 0, 2, Side::kVm, true});
+  EXPECT_GT(GetMetric(kSteadyPacketLossFraction), 0);
 }
 
 TEST_F(CheckerTest, PacketInFlightIsExcusedByALinkFaultButNotByACrash) {
@@ -424,11 +426,14 @@ TEST_F(FailedConnectTest, SliceIsUnknownWithoutAFlowOfThePairUnderTheSameMap) {
   EXPECT_FALSE(IsExcused());
 }
 
-TEST_F(FailedConnectTest, HostFaultExcusesOnlyItsHostsAndRouterFaultAll) {
-  WorkloadEvent& event = AddEvent(Action::kRestartHosts, {10s, 20s}, {Role::kHost, {1}, true});
+TEST_F(FailedConnectTest, CutOfAHostExcusesOnlyThatHostAndRouterFaultAll) {
+  WorkloadEvent& event =
+      AddEvent(Action::kPartition, {10s, 20s}, {Role::kHost, {1}, true}, {Role::kRouter, {0}});
   EXPECT_FALSE(IsExcused());
   record_.events.back().target.indexes = {0};
   EXPECT_TRUE(IsExcused());
+  event.action = Action::kRestartHosts;
+  EXPECT_FALSE(IsExcused());
   event.action = Action::kCrash;
   record_.events.back().target = {Role::kRouter, {1}, true};
   EXPECT_TRUE(IsExcused());

@@ -180,12 +180,7 @@ std::optional<Micros> FindLateOutage(const ObservedRun& run, const FlowRecord& f
     if (run.IsAffected(fault, flow)) faults.push_back(&fault);
   }
   for (const Fault* fault : faults) {
-    // No gateway can reach the VMs of a host that is not running.
-    const bool is_host_down =
-        run.GetRecord().events[fault->event_index].target.role == Role::kHost &&
-        !fault->event->IsOnLinks();
-    const Micros origin = is_host_down ? fault->interval.end : fault->interval.begin;
-    Interval interval{origin + kRecoveryDeadline, kNoTime};
+    Interval interval{fault->interval.begin + kRecoveryDeadline, kNoTime};
     for (const Fault* other : faults) {
       if (other->interval.begin > fault->interval.begin) {
         interval.end = std::min(interval.end, other->interval.begin);

@@ -11,13 +11,14 @@ constexpr Micros kFaultWindowTail = 15s;
 constexpr Micros kBenignWindowTail = 1s;
 
 bool IsFault(const WorkloadEvent& event, const EventRecord& record) {
+  // A host's data path carries its packets while the agent is dead or paused.
+  if (record.target.role == Role::kHost && !event.IsOnLinks()) return false;
   switch (event.action) {
     case Action::kCrash:
     case Action::kPause:
     case Action::kThrottle:
     case Action::kPartition:
     case Action::kDegradeLink:
-    case Action::kRestartHosts:
       return true;
     case Action::kStopWhenDrained:
       return record.has_timed_out;
@@ -53,7 +54,7 @@ Fault CreateFault(size_t index, const WorkloadEvent& event, const EventRecord& r
   fault.window = {begin,
                   fault.interval.end + (event.is_benign ? kBenignWindowTail : kFaultWindowTail)};
   if (CanDropPackets(event, record)) {
-    // A fault of a link or host also drops the packets in flight, which no gateway can prevent.
+    // A fault of a link or router also drops the packets in flight, which no gateway can prevent.
     const bool drops_packets_in_flight = event.IsOnLinks() || record.target.role != Role::kShard;
     fault.lossy_interval = {begin - (drops_packets_in_flight ? kTransitMargin : 0s),
                             fault.interval.end + kRecoveryDeadline};

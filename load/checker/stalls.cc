@@ -30,18 +30,6 @@ std::vector<ProbeGap> MergeGaps(const RunRecord& record) {
   return merged;
 }
 
-// The stall of a flow whose host was restarted is measured from the start of the new process.
-Micros GetStall(const ObservedRun& run, const FlowRecord& flow, Interval gap) {
-  Micros begin = gap.begin + run.GetWorkload().probes.interval;
-  for (const Fault& fault : run.GetFaults()) {
-    if (fault.event->action == Action::kRestartHosts && gap.Overlaps(fault.interval) &&
-        run.IsAffected(fault, flow)) {
-      begin = std::max(begin, run.GetRecord().events[fault.event_index].full_effect.end);
-    }
-  }
-  return gap.end - begin;
-}
-
 // Fault windows overlap, and the report shows a stall only beside the most recent fault.
 bool IsSuperseded(const ObservedRun& run, const Fault& fault, Interval gap) {
   const Interval later_times{fault.interval.begin + kSimultaneousEventSpan, gap.end};
@@ -53,7 +41,8 @@ bool IsSuperseded(const ObservedRun& run, const Fault& fault, Interval gap) {
 
 void ScoreGap(const ObservedRun& run, const ProbeGap& gap, Verdict& verdict) {
   const FlowRecord& flow = run.GetRecord().flows[gap.flow];
-  const double stall_ms = ToMilliseconds(GetStall(run, flow, gap.interval));
+  const double stall_ms =
+      ToMilliseconds(gap.interval.GetDuration() - run.GetWorkload().probes.interval);
   double& timeline_stall_ms = verdict.GetTimelinePoint(gap.interval.end).stall_ms;
   timeline_stall_ms = std::max(timeline_stall_ms, stall_ms);
   if (gap.interval.end < run.GetMeasureInterval().begin) return;

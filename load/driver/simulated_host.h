@@ -31,7 +31,6 @@ class SimulatedHost final : public NodeCore, private DatagramSender, private hos
   // Adds the host to the context's event loop. Its agent does not run before StartAgent().
   SimulatedHost(HostContext& context, uint32_t index, io::UdpSocket socket);
 
-  bool IsRunning() const { return agent_ != nullptr; }
   bool IsReady() const;
   // Adds the drops in the socket, which are the harness's fault, and those of the agent.
   void AddDropCounters(CounterMap& socket_drops, CounterMap& agent_drops) const;

@@ -224,10 +224,6 @@ Time TrafficThread::Poll(Time now, InputState /*input_state*/) {
   return context_.run_start + std::min(next_time, context_.ToRunTime(deadline));
 }
 
-bool TrafficThread::IsHostRunning(uint32_t vm) const {
-  return vm_network_ != nullptr || hosts_[config_.population.vms[vm].host]->IsRunning();
-}
-
 void TrafficThread::SendFromVm(uint32_t vm, Bytes packet) {
   if (vm_network_ != nullptr) return vm_network_->SendPacket(vm, packet);
   hosts_[config_.population.vms[vm].host]->SendFromVm(vm, packet);

@@ -75,7 +75,6 @@ class TrafficThread final : private NodeCore, private PacketOutput {
 
   void Receive(Time, std::span<const Datagram>) override {}
   Time Poll(Time now, InputState input_state) override;
-  bool IsHostRunning(uint32_t vm) const override;
   void SendFromVm(uint32_t vm, Bytes packet) override;
   void SendFromServer(Bytes packet) override;
   void ForwardArrival(const ServerArrival& arrival) override;

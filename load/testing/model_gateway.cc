@@ -17,10 +17,7 @@ class ModelGateway final : public PacketOutput {
   ModelGateway(GatewayDefects defects, Micros crash_time)
       : defects_(std::move(defects)), crash_time_(crash_time) {}
 
-  bool IsHostRunning(uint32_t) const override { return !defects_.host_outage.Contains(now_); }
-  void SendFromVm(uint32_t vm, Bytes packet) override {
-    if (IsHostRunning(vm)) QueuePacket(Side::kVm, vm, packet);
-  }
+  void SendFromVm(uint32_t vm, Bytes packet) override { QueuePacket(Side::kVm, vm, packet); }
   void SendFromServer(Bytes packet) override { QueuePacket(Side::kServer, 0, packet); }
   void ForwardArrival(const ServerArrival&) override {}
 

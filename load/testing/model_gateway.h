@@ -23,8 +23,6 @@ struct GatewayDefects {
   Interval refusal_interval;
   // Any TCP segment creates a session, not only a SYN.
   bool adopts_unknown_flows = false;
-  // No host agent runs in this interval. That is an injected fault, not a defect.
-  Interval host_outage;
   // Each packet is delayed by a random time below this.
   Micros jitter{};
   // The generator's thread spends this long on each packet that it sends.

@@ -31,8 +31,6 @@ class PacketOutput {
  public:
   virtual ~PacketOutput() = default;
 
-  // False while an injected fault has killed the agent of the VM's host.
-  virtual bool IsHostRunning(uint32_t vm) const = 0;
   virtual void SendFromVm(uint32_t vm, Bytes packet) = 0;
   virtual void SendFromServer(Bytes packet) = 0;
   // Hands `arrival` to the generator that its tag names, which simulates both ends of the flow.

@@ -97,7 +97,6 @@ TEST(GeneratorTest, ProbeAcknowledgesAMissingSegmentOnlyOnceItCannotArrive) {
 
 // Keeps the last packet that a VM has sent, and delivers none.
 struct VmPacketCapture final : PacketOutput {
-  bool IsHostRunning(uint32_t) const override { return true; }
   void SendFromVm(uint32_t vm, Bytes packet) override {
     last_vm = vm;
     last_fields = DecodePacket(packet).fields;
@@ -182,7 +181,7 @@ TEST(GeneratorTest, UdpServerCanInitiateEveryExchange) {
   EXPECT_EQ(TraceFlow(flow_class).packets, ">D <D <D <D <D");
 }
 
-TEST(GeneratorTest, OnlyPacketsThatReachTheGatewayPostponeExpiry) {
+TEST(GeneratorTest, PacketsThatTheGatewayDropsPostponeExpiry) {
   Workload workload = CreateSmallWorkload();
   workload.flow_classes = {{.unanswered_fraction = 1}};
   workload.probes.flow_count = 0;
@@ -191,8 +190,6 @@ TEST(GeneratorTest, OnlyPacketsThatReachTheGatewayPostponeExpiry) {
   const auto drop_last_syn = [](Micros now, auto&&...) { return now < 10s; };
   EXPECT_EQ(RunAgainstModelGateway(workload, {.filter_packet = drop_last_syn}).flows.at(0).end,
             12s + 60s);
-  EXPECT_EQ(RunAgainstModelGateway(workload, {.host_outage = {10s, 14s}}).flows.at(0).end,
-            8s + 60s);
 }
 
 TEST(GeneratorTest, OfferedFlowsDoNotDependOnTheGateway) {

@@ -89,9 +89,8 @@ void Recorder::SendMessage(Micros now, Flow& flow, const Message& message) {
       {now, flow.handle, ++flow.transmission_counts[ToNumber(message.sender)], message, is_live});
   if (is_live) {
     ++GetBucket(now).live_packet_count;
-    // The gateway cannot end a flow by dropping its packets. But without a host agent, a VM's
-    // packet never reaches the gateway.
-    if (!is_outbound || output_.IsHostRunning(record.vm)) PostponeExpiry(now, record);
+    // The gateway cannot end a flow by dropping its packets.
+    PostponeExpiry(now, record);
   }
   if (message.kind == MessageKind::kRst) CloseFlow(now, record);
 

@@ -4,6 +4,7 @@ import json
 import re
 import signal
 import subprocess
+import tomllib
 
 from harness.cluster import BINARY, REPOSITORY, SMALL_TABLE_SETTINGS, run_command
 
@@ -63,6 +64,16 @@ def test_slow_announcements_and_a_killed_process_lose_no_packet(tmp_path):
     assert metrics["lost_packet_count"] == 0
 
 
+def test_dead_host_agents_lose_no_packet(tmp_path):
+    workload = write_workload(
+        tmp_path / "agents.toml",
+        "[[events]]\nat_s = 0\naction = 'restart_hosts'\ntarget = 'hosts:0.5'\nduration_s = 4\n")
+    metrics = check_report(run_command(
+        BINARY, "load", workload, "--tier=strict", "--json", "--override=phases.measure_s=5",
+        "--state-dir", tmp_path / "cluster", *TABLE_OPTIONS, cwd=tmp_path, check=False))
+    assert metrics["lost_packet_count"] == 0
+
+
 def test_larger_running_cluster_is_reported_and_gets_a_new_shard(start_cluster, tmp_path):
     cluster = start_cluster(shards=4, routers=3, addresses_per_shard=8)
     # The workload has 3 shards, 2 routers and 4 addresses per shard. Its shard:3 is a spare.
@@ -103,11 +114,11 @@ def rehearse(tmp_path, events, *options):
 def test_parts_keep_the_promises_through_a_cut_and_the_loss_of_a_failure_domain(tmp_path):
     result = rehearse(
         tmp_path,
-        "[[events]]\nat_s = 0\naction = 'partition'\nsource = 'busiest_shard'\n"
-        "destination = 'all_shards'\nbidirectional = true\nduration_s = 2\n"
-        "[[events]]\nat_s = 9\naction = 'crash'\ntarget = 'machine_of:shard:3'\nsilent = true\n",
+        "[[events]]\nat_s = 1\naction = 'partition'\nsource = 'busiest_shard'\n"
+        "destination = 'all_shards'\nbidirectional = true\nduration_s = 3\n"
+        "[[events]]\nat_s = 10\naction = 'crash'\ntarget = 'machine_of:shard:3'\nsilent = true\n",
         "--tier=strict", "--override=topology.shard_count=4",
-        "--override=topology.spare_shard_count=0", "--override=phases.measure_s=10",
+        "--override=topology.spare_shard_count=0", "--override=phases.measure_s=11",
         "--shards-per-part=1", "--parts-per-domain=2", "--trace")
     metrics = check_report(result)
     assert json.loads(result.stdout)["runs"][0]["events"][1]["description"] == "crash 2 shard nodes"
@@ -120,20 +131,25 @@ def test_parts_keep_the_promises_through_a_cut_and_the_loss_of_a_failure_domain(
     assert "| shard: counters.session_created/s | 4 |" in breakdown
 
 
-def test_parts_with_host_processes_leave_a_lost_router(tmp_path):
+def test_parts_with_host_processes_leave_a_lost_router_and_shard(tmp_path):
     metrics = check_report(rehearse(
-        tmp_path, "[[events]]\nat_s = 1\naction = 'crash'\ntarget = 'router:0'\nsilent = true\n",
-        "--tier=brief", "--override=phases.measure_s=3", "--host-processes"))
+        tmp_path, "".join(
+            f"[[events]]\nat_s = {time_s}\naction = 'crash'\ntarget = '{target}'\nsilent = true\n"
+            for time_s, target in ((0, "router:0"), (2, "shard:0"))),
+        "--tier=brief", "--override=phases.measure_s=4", "--host-processes"))
+    host_count = tomllib.loads(SMOKE_WORKLOAD.read_text())["topology"]["host_count"]
+    assert len(list(tmp_path.glob("rehearsal/*-logs/host-*.log"))) == host_count
+    assert run_command("pgrep", "-f", tmp_path / "rehearsal", check=False).stdout == ""
     assert metrics["leftover_session_count"] == 0
     assert metrics["session_count"] > 100
     assert metrics["inbound_stall_ms"] > 100, "replies went to the router until BFD noticed"
 
 
-def test_stalled_machines_break_no_flow(tmp_path):
+def test_stalled_machines_move_no_slice_and_duplicate_few_packets(tmp_path):
     result = run_command(REPOSITORY / "scripts/load-rehearsal",
                          REPOSITORY / "workloads/stalled-machines.toml", tmp_path / "rehearsal",
                          "--binary", BINARY, "--json", *TABLE_OPTIONS, "--shards-per-part=1",
-                         "--tier=brief", "--override=phases.measure_s=3", check=False)
+                         "--tier=strict", "--override=phases.measure_s=3", check=False)
     assert check_report(result)["route_change_count"] > 0
 
 

@@ -94,8 +94,11 @@ def throttle_router(injector: Injector) -> None:
 
 def fail_host(injector: Injector) -> None:
     host = injector.random.randrange(HOST_COUNT)
-    with (injector.record_action("host_outage", f"host-{host}", Effect.OUTAGE, host),
-          injector.fail_node(f"host-{host}", Effect.NONE, ["crash", "pause", "stop"])):
+    verb = injector.random.choice(["crash", "kill", "pause", "stop"])
+    # Only a crash cuts the host's links. Otherwise its data path works without the agent.
+    effect = Effect.OUTAGE if verb == "crash" else Effect.NONE
+    with (injector.record_action("host_outage", f"host-{host}", effect, host),
+          injector.fail_node(f"host-{host}", Effect.NONE, [verb])):
         injector.sleep_randomly(MAX_FAILURE_S)
 
 
