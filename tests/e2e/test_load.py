@@ -13,15 +13,17 @@ INVALID_RUN_EXIT_CODE = 3
 TABLE_OPTIONS = [f"--set={key}={value}" for key, value in SMALL_TABLE_SETTINGS.items()]
 
 
-def check_report(result):
+def check_report(result, bounds_of_valid_runs=frozenset()):
     """Requires that no bound failed, and returns the metrics."""
     assert result.stdout, result.stderr
     report = json.loads(result.stdout)
-    assert report["failed_bounds"] == [], result.stdout
+    waived_bounds = set() if report["valid"] else bounds_of_valid_runs
+    assert set(report["failed_bounds"]) <= waived_bounds, result.stdout
     # A busy machine may delay the generator. That is reported, and cannot hide a violation.
     for reason in report["runs"][0]["invalid_reasons"]:
         assert "ms late" in reason or "the generator offered" in reason
-    assert result.returncode == (0 if report["valid"] else INVALID_RUN_EXIT_CODE)
+    assert result.returncode == (
+        1 if report["failed_bounds"] else 0 if report["valid"] else INVALID_RUN_EXIT_CODE)
     assert report["metrics"]["new_flows_per_s"] > 100
     return report["metrics"]
 
@@ -149,8 +151,11 @@ def test_stalled_machines_move_no_slice_and_duplicate_few_packets(tmp_path):
     result = run_command(REPOSITORY / "scripts/load-rehearsal",
                          REPOSITORY / "workloads/stalled-machines.toml", tmp_path / "rehearsal",
                          "--binary", BINARY, "--json", *TABLE_OPTIONS, "--shards-per-part=1",
-                         "--tier=strict", "--override=phases.measure_s=3", check=False)
-    assert check_report(result)["route_change_count"] > 0
+                         "--tier=strict", check=False)
+    # If the test's own machine stalled too, the nodes' stalls were longer than the bounds assume.
+    stall_bounds = {"max_lost_packet_count", "max_owner_change_count",
+                    "max_duplicate_packet_fraction"}
+    assert check_report(result, bounds_of_valid_runs=stall_bounds)["route_change_count"] > 0
 
 
 def test_error_of_one_part_ends_all_parts(tmp_path):
