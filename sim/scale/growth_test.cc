@@ -109,8 +109,8 @@ TEST(HostProbeTest, JitterDoesNotMakeAHostProbeEveryRouterContinuously) {
   EXPECT_LT(count_probes_per_second(/*sends_packets=*/true), 140);
 }
 
-TEST(RouterShareTest, OneSlowRouteOfManyDoesNotMoveTheHostsToOneRouter) {
-  Simulation simulation({.shard_count = 16, .bucket_count = 1009});
+TEST(RouterShareTest, TwoSlowRoutesOfManyDoNotMoveTheHostsToOneRouter) {
+  Simulation simulation({.shard_count = 17, .bucket_count = 1009});
   const Flow& flow =
       simulation.ConnectFlow(simulation.PlaceOnSlice({simulation.GetVm()}, SliceId{0}));
   simulation.network().ImpairMessages(
