@@ -24,7 +24,7 @@ CPU_CASE_PACKET_RATE = 50_000  # Both directions together.
 # A timer interrupt of a virtual machine costs as much as ten packets, so the links poll rarely.
 POLL_INTERVAL_US = 1000
 FLOOD_RATE = 500_000
-FLOOD_CPU_COUNT = 4
+FLOOD_CPU_COUNT = 8
 NEIGHBOR_RATE = 10_000
 NEIGHBOR_FLOW_RATE = 1000
 # The servers' machine drops these packets, so each flow keeps its session.
