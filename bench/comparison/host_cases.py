@@ -96,6 +96,22 @@ def _measure_rate(arguments: ClusterArguments, cpu_count: int) -> Figures:
                 "lost_count": result.lost_count}
 
 
+def _measure_send_rate(arguments: ClusterArguments, cpu_count: int) -> Figures:
+    """The switch drops the host's datagrams, so the CPUs run only one VM and its host."""
+    binary, settings = arguments
+    with open_testbed() as testbed:
+        cpus = CpuAllocator(testbed).take_cpus(cpu_count)
+        cluster = LocalCluster(testbed, binary, [*settings, "vm_limits.packet_rate=100000000"])
+        route = cluster.add_vm(1)
+        run_traffic(testbed, route, "echo", 1, UNPINNED, rate=100)
+        # A running agent would give up on the routers, and the host would then keep no copies.
+        cluster.run_command("cluster", "pause", "host-0")
+        cluster.run_command("cluster", "partition", "host-0", "router-0,router-1")
+        run_traffic(testbed, route, "udp_flood", SECONDS, cpus, flow_count=FLOW_COUNT)
+        (link,) = json.loads(cluster.host.run("ip", "-json", "-statistics", "link", "show", "eth0"))
+        return {"packets_per_second": link["stats64"]["tx"]["packets"] / SECONDS}
+
+
 def _count_syn_retransmissions(vm: Namespace) -> int:
     return int(re.findall(r"SynRetrans\s+(\d+)", vm.run("nstat", "-asz", "TcpExtTCPSynRetrans"))[0])
 
@@ -160,8 +176,8 @@ def list_host_cases(binary: Path, settings: Sequence[str]) -> list[Case]:
                                                 "peer": partial(measure_cpu_time, "vxlan")}),
         Case("cpu_with_tun", "microseconds_per_packet",
              {"shardnat": partial(measure_cpu_time, "tun")}),
-        Case("scaling", "packets_per_second",
-             {name: partial(_measure_rate, arguments, count)
-              for name, count in (("eight_cpus", 8), ("one_cpu", 1), ("four_cpus", 4))}),
+        *(Case(name, "packets_per_second",
+               {f"{count}_cpus": partial(measure, arguments, count) for count in (16, 1, 4)})
+          for name, measure in (("scaling", _measure_rate), ("send_scaling", _measure_send_rate))),
         *(Case(name, "neighbor_lost_count", {"shardnat": measure})
           for name, measure in floods.items())]

@@ -21,6 +21,7 @@ void WriteFloodPacket(const LaneSettings& settings, FloodKind kind, uint64_t seq
       static_cast<uint32_t>(settings.server_prefix.base.value + flow % address_count)};
   packet::ipv4::WriteHeader(bytes, protocol, settings.vm_address, server);
   Store16(&bytes[packet::ipv4::kFragmentFieldOffset], 0);  // The kernel writes the checksum.
+  Store16(&bytes[packet::ipv4::kIdOffset], sequence | 1);  // For 0 it would take a shared counter.
   uint8_t* transport = &bytes[packet::ipv4::kMinHeaderSize];
   const size_t transport_size = bytes.size() - packet::ipv4::kMinHeaderSize;
   Store16(transport + packet::kSourcePortOffset, kFirstPort + flow / address_count % kPortCount);
