@@ -23,7 +23,7 @@ namespace shardnat::host {
 
 // Increment it with every change of the memory or meaning of a table, of a FlowEntry or of an
 // AgentEvent. An agent replaces the tables of another version with empty ones.
-inline constexpr uint32_t kTableVersion = 3;
+inline constexpr uint32_t kTableVersion = 4;
 
 // A value with one writer. A reader sees parts of two values only if it outlasts two writes.
 template <typename Value>
@@ -172,8 +172,8 @@ static_assert(sizeof(FlowSlot) == 128);
 
 // Consecutive buckets. Each has the first index of a chain, and the lock of all its entries.
 struct FlowBuckets {
-  static constexpr uint32_t kCount = 128;
-  static constexpr uint32_t kEntriesPerBucket = 8;
+  static constexpr uint32_t kCount = 512;
+  static constexpr uint32_t kEntriesPerBucket = 2;
   static constexpr uint32_t kLockFlag = 1U << 31;
 
   std::array<uint32_t, kCount> words;
