@@ -15,12 +15,7 @@ class PacketTracker {
   // Makes the unconfirmed `session` live and returns true if `packet` proves that it was in use.
   static bool ConfirmByPacket(Session& session, const packet::PacketView& packet,
                               Direction direction);
-  // See NeedsRenewalFor().
-  bool NeedsRenewal(Time now, Session& session, const packet::PacketView& packet) {
-    AdoptIfOutdated(now, session);
-    return NeedsRenewalFor(session, packet);
-  }
-  // Logs the Update for which such a packet must wait.
+  // Logs the Update for which a packet must wait if NeedsRenewalFor() is true.
   void StartRenewal(Time now, Session& session);
   // Call it when that Update is committed, or when a successor that lacks it would be kLagging.
   void FinishRenewal(Time now, Session& session);

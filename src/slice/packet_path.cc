@@ -1,24 +1,10 @@
 #include "slice/packet_path.h"
 
-#include "packet/special_address.h"
-
 namespace shardnat::slice {
 
 void PacketPath::ReceivePacket(Time now, TransitPacket& packet) {
-  if (!packet.view.IsValid()) {
-    context_.drops.Add(packet.view.kind == packet::PacketKind::kMalformed
-                           ? Drop::kMalformedPacket
-                           : Drop::kUnsupportedPacket);
-  } else if (packet.IsOutbound() &&
-             packet::IsSpecialPurposeAddress(packet.view.flow_destination.address)) {
-    context_.drops.Add(Drop::kForbiddenDestination);
-  } else if (packet.IsOutbound() && nat::IsTtlExpired(packet.view)) {
-    emitter_.AnswerExpiredTtl(now, packet);
-  } else if (packet.view.kind == packet::PacketKind::kFragment) {
-    HandleFragment(now, packet);
-  } else {
-    ProcessPacket(now, packet);
-  }
+  const std::optional<PacketVerdict> verdict = JudgeArrival(packet);
+  verdict ? ExecuteVerdict(now, *verdict, packet, /*session=*/nullptr) : ProcessPacket(now, packet);
 }
 
 std::optional<packet::StoredPacket> ReassemblePacket(Time now, SliceContext& context,
@@ -76,90 +62,87 @@ void PacketPath::HandleFragment(Time now, TransitPacket& packet) {
 }
 
 void PacketPath::ProcessPacket(Time now, TransitPacket& packet) {
+  nat::Session* session = nullptr;
   if (packet.IsOutbound()) {
-    ProcessOutbound(now, packet);
+    session = sessions_.FindByFlow(packet.GetFlow(), packet.likely_session);
+    if (emitter_.TryDropCopy(packet, session)) return;
   } else {
-    ProcessInbound(now, packet);
+    session = sessions_.FindByReply(packet.view);
+    if (session != nullptr) packet.header.tenant = session->tenant;
   }
+  if (session != nullptr) ChangeSession(now, packet, *session);
+  ExecuteVerdict(now, JudgePacket(packet, session), packet, session);
 }
 
-void PacketPath::ProcessOutbound(Time now, TransitPacket& packet) {
-  nat::Session* session = sessions_.FindByFlow(packet.GetFlow(), packet.likely_session);
-  if (emitter_.TryDropCopy(packet, session)) return;
-  if (session == nullptr) return lookups_.ContinueLookup(now, packet);
-  if (const auto notice = ReadCloseNotice(packet)) {
-    return close_notices_.ApplyNotice(now, packet.header.vm, *notice, session);
+void PacketPath::ChangeSession(Time now, const TransitPacket& packet, nat::Session& session) {
+  switch (PlanSessionChange(packet, &session)) {
+    case SessionChange::kNone:
+      break;
+    case SessionChange::kConfirmIfProven:
+      nat::PacketTracker::ConfirmByPacket(session, packet.view, packet.direction);
+      break;
+    case SessionChange::kDisplace:
+      admission_.DisplaceSession(now, session, nat::EndReason::kVmDetached);
+      break;
+    case SessionChange::kEnd:
+      logger_.EndSession(now, session);
+      break;
   }
-
-  const tunnel::PacketMarks& marks = packet.header.marks;
-  if (session->vm != packet.header.vm) {
-    // A VM that has taken over an inside address cannot use its predecessor's session.
-    if (!packet.CanOpenSession()) return lookups_.ContinueLookup(now, packet);
-    if (session->status == nat::SessionStatus::kLive) {
-      admission_.DisplaceSession(now, *session, nat::EndReason::kVmDetached);
-    }
-  } else if (session->status == nat::SessionStatus::kUnconfirmed) {
-    nat::PacketTracker::ConfirmByPacket(*session, packet.view, packet.direction);
-  } else if (session->status == nat::SessionStatus::kLive && packet.CanOpenSession() &&
-             (marks.is_previous_closed || session->idle_state == nat::IdleState::kDormant) &&
-             marks.connection_number > session->connection_number) {
-    logger_.EndSession(now, *session);
-  }
-  if (session->status != nat::SessionStatus::kLive) return QueueForSession(now, packet, *session);
-  UseSession(now, packet, *session);
+  if (session.CanTranslate()) tracker_.AdoptIfOutdated(now, session);
 }
 
-void PacketPath::UseSession(Time now, TransitPacket& packet, nat::Session& session) {
-  if (session.has_ended) {
-    if (packet.CanOpenSession()) return admission_.AdmitPacket(now, packet);
-    return context_.drops.Add(Drop::kOutboundWithoutSession);
+void PacketPath::ExecuteVerdict(Time now, PacketVerdict verdict, TransitPacket& packet,
+                                nat::Session* session) {
+  const auto get_session = [session]() -> nat::Session& {
+    SHARDNAT_CHECK(session != nullptr);
+    return *session;
+  };
+  switch (verdict) {
+    case PacketVerdict::kTranslate:
+      tracker_.TrackPacket(now, get_session(), packet.view, packet.direction);
+      return packet.IsOutbound() ? emitter_.TranslateOutbound(packet, get_session())
+                                 : emitter_.TranslateInbound(packet, get_session());
+    case PacketVerdict::kReassemble:
+      return HandleFragment(now, packet);
+    case PacketVerdict::kLookUp:
+      return lookups_.ContinueLookup(now, packet);
+    case PacketVerdict::kAdmit:
+      return admission_.AdmitPacket(now, packet);
+    case PacketVerdict::kApplyCloseNotice:
+      return close_notices_.ApplyNotice(now, packet.header.vm, ReadCloseNotice(packet).value(),
+                                        session);
+    case PacketVerdict::kRecordHostOutage:
+      tracker_.TrackPacket(now, get_session(), packet.view, packet.direction);
+      sessions_.lifetimes().RecordHostOutage(get_session(),
+                                             packet::GetReachabilityDuration(packet.view));
+      return context_.activity.Add(Activity::kReachabilityQueryAnswered);
+    case PacketVerdict::kAnswerExpiredTtl:
+      return emitter_.AnswerExpiredTtl(now, packet);
+    case PacketVerdict::kWaitForSession:
+      packet.likely_session = sessions_.GetId(get_session());
+      return wait_limiter_.QueuePacket(now, {WaitCause::kSessionCommit, packet.likely_session},
+                                       packet);
+    case PacketVerdict::kWaitForRenewal:
+      return renewal_waits_.QueueForRenewal(now, packet, get_session());
+    case PacketVerdict::kWaitForNumber:
+      logger_.RaiseConnectionNumber(now, get_session(), packet.header.marks.connection_number);
+      return wait_limiter_.QueuePacket(now, {WaitCause::kNumberCommit}, packet,
+                                       log_.AppendBarrier());
+    case PacketVerdict::kDropMalformed:
+      return context_.drops.Add(Drop::kMalformedPacket);
+    case PacketVerdict::kDropUnsupported:
+      return context_.drops.Add(Drop::kUnsupportedPacket);
+    case PacketVerdict::kDropForbidden:
+      return context_.drops.Add(Drop::kForbiddenDestination);
+    case PacketVerdict::kDropUnmatchedReply:
+      if (sessions_.GetPortSpace().Contains(packet.view.flow_destination)) {
+        table_.closure().RecordUnmatchedPacket(now, packet.view, log_);
+      }
+      return context_.drops.Add(Drop::kInboundWithoutSession);
+    case PacketVerdict::kDropForUnusableSession:
+      return context_.drops.Add(packet.IsOutbound() ? Drop::kOutboundWithoutSession
+                                                    : Drop::kInboundWithoutSession);
   }
-  if (tracker_.NeedsRenewal(now, session, packet.view)) {
-    return renewal_waits_.QueueForRenewal(now, packet, session);
-  }
-  const tunnel::ConnectionNumber number = packet.header.marks.connection_number;
-  if (packet.CanOpenSession() && !session.HasCommittedNumber(number)) {
-    logger_.RaiseConnectionNumber(now, session, number);
-    return wait_limiter_.QueuePacket(now, {WaitCause::kNumberCommit}, packet, log_.AppendBarrier());
-  }
-  tracker_.TrackPacket(now, session, packet.view, packet.direction);
-  if (packet::IsIcmpError(packet.view, packet::IcmpError::kReachabilityAnswer)) {
-    sessions_.lifetimes().RecordHostOutage(session, packet::GetReachabilityDuration(packet.view));
-    return context_.activity.Add(Activity::kReachabilityQueryAnswered);
-  }
-  emitter_.TranslateOutbound(packet, session);
-}
-
-void PacketPath::ProcessInbound(Time now, TransitPacket& packet) {
-  nat::Session* session = sessions_.FindByReply(packet.view);
-  if (session == nullptr) {
-    if (sessions_.GetPortSpace().Contains(packet.view.flow_destination)) {
-      table_.closure().RecordUnmatchedPacket(now, packet.view, log_);
-    }
-    context_.drops.Add(Drop::kInboundWithoutSession);
-    return;
-  }
-  packet.header.tenant = session->tenant;
-  if (session->status == nat::SessionStatus::kUnconfirmed) {
-    nat::PacketTracker::ConfirmByPacket(*session, packet.view, packet.direction);
-  }
-  if (session->status == nat::SessionStatus::kUnconfirmed) {
-    QueueForSession(now, packet, *session);
-  } else if (!session->CanTranslate() || nat::PacketTracker::IsVmUnreachable(*session)) {
-    context_.drops.Add(Drop::kInboundWithoutSession);
-  } else if (nat::IsTtlExpired(packet.view)) {
-    emitter_.AnswerExpiredTtl(now, packet);
-  } else if (tracker_.NeedsRenewal(now, *session, packet.view)) {
-    renewal_waits_.QueueForRenewal(now, packet, *session);
-  } else {
-    tracker_.TrackPacket(now, *session, packet.view, packet.direction);
-    emitter_.TranslateInbound(packet, *session);
-  }
-}
-
-void PacketPath::QueueForSession(Time now, TransitPacket& packet, const nat::Session& session) {
-  packet.likely_session = sessions_.GetId(session);
-  wait_limiter_.QueuePacket(now, {WaitCause::kSessionCommit, packet.likely_session}, packet);
 }
 
 }  // namespace shardnat::slice

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "slice/lookup_executor.h"
+#include "slice/packet_verdict.h"
 #include "slice/renewal_waits.h"
 #include "slice/wait_limiter.h"
 
@@ -15,8 +16,7 @@ std::optional<packet::StoredPacket> ReassemblePacket(Time now, SliceContext& con
 // Gives the fragments of recent, incomplete packets back to the worker, for the next owner.
 void ReturnIncompletePackets(Time now, SliceContext& context, Emitter& emitter);
 
-// Takes each packet of an owner to its session, and translates it if the session's state permits
-// that. An outbound packet without a session goes to the LookupExecutor.
+// Finds the session of each packet of an owner, and executes the packet's PacketVerdict.
 class PacketPath {
  public:
   PacketPath(SliceContext& context, ReplicatedTable& table, replication::Log& log,
@@ -42,11 +42,10 @@ class PacketPath {
 
  private:
   void HandleFragment(Time now, TransitPacket& packet);
-  void ProcessOutbound(Time now, TransitPacket& packet);
-  // For an outbound packet of the VM of the live `session`.
-  void UseSession(Time now, TransitPacket& packet, nat::Session& session);
-  void ProcessInbound(Time now, TransitPacket& packet);
-  void QueueForSession(Time now, TransitPacket& packet, const nat::Session& session);
+  void ChangeSession(Time now, const TransitPacket& packet, nat::Session& session);
+  // `session` is that for which `verdict` was given.
+  void ExecuteVerdict(Time now, PacketVerdict verdict, TransitPacket& packet,
+                      nat::Session* session);
 
   SliceContext& context_;
   ReplicatedTable& table_;

@@ -1,0 +1,75 @@
+#include "slice/packet_verdict.h"
+
+#include "nat/packet_tracker.h"
+#include "nat/translator.h"
+#include "packet/responses.h"
+#include "packet/special_address.h"
+#include "slice/close_notices.h"
+
+namespace shardnat::slice {
+namespace {
+
+using nat::SessionStatus;
+
+PacketVerdict JudgeOutbound(const TransitPacket& packet, const nat::Session* session) {
+  using enum PacketVerdict;
+  if (session == nullptr) return kLookUp;
+  if (ReadCloseNotice(packet)) return kApplyCloseNotice;
+  const bool can_open = packet.CanOpenSession();
+  if (session->vm != packet.header.vm && !can_open) return kLookUp;
+  if (session->status != SessionStatus::kLive) return kWaitForSession;
+  SHARDNAT_CHECK(session->vm == packet.header.vm);
+  if (session->has_ended) return can_open ? kAdmit : kDropForUnusableSession;
+  if (NeedsRenewalFor(*session, packet.view)) return kWaitForRenewal;
+  if (can_open && !session->HasCommittedNumber(packet.header.marks.connection_number)) {
+    return kWaitForNumber;
+  }
+  return packet::IsIcmpError(packet.view, packet::IcmpError::kReachabilityAnswer)
+             ? kRecordHostOutage
+             : kTranslate;
+}
+
+PacketVerdict JudgeInbound(const TransitPacket& reply, const nat::Session* session) {
+  using enum PacketVerdict;
+  if (session == nullptr) return kDropUnmatchedReply;
+  if (!session->CanTranslate() || nat::PacketTracker::IsVmUnreachable(*session)) {
+    return kDropForUnusableSession;
+  }
+  if (nat::IsTtlExpired(reply.view)) return kAnswerExpiredTtl;
+  return NeedsRenewalFor(*session, reply.view) ? kWaitForRenewal : kTranslate;
+}
+
+}  // namespace
+
+std::optional<PacketVerdict> JudgeArrival(const TransitPacket& packet) {
+  using enum PacketVerdict;
+  const packet::PacketView& view = packet.view;
+  if (!view.IsValid()) {
+    return view.kind == packet::PacketKind::kMalformed ? kDropMalformed : kDropUnsupported;
+  }
+  if (packet.IsOutbound()) {
+    if (packet::IsSpecialPurposeAddress(view.flow_destination.address)) return kDropForbidden;
+    if (nat::IsTtlExpired(view)) return kAnswerExpiredTtl;
+  }
+  if (view.kind == packet::PacketKind::kFragment) return kReassemble;
+  return std::nullopt;
+}
+
+SessionChange PlanSessionChange(const TransitPacket& packet, const nat::Session* session) {
+  using enum SessionChange;
+  if (session == nullptr || ReadCloseNotice(packet)) return kNone;
+  const bool is_of_other_vm = packet.IsOutbound() && session->vm != packet.header.vm;
+  if (session->status == SessionStatus::kUnconfirmed && !is_of_other_vm) return kConfirmIfProven;
+  if (session->status != SessionStatus::kLive || !packet.CanOpenSession()) return kNone;
+  if (is_of_other_vm) return kDisplace;
+  const tunnel::PacketMarks& marks = packet.header.marks;
+  const bool is_previous_over =
+      marks.is_previous_closed || session->idle_state == nat::IdleState::kDormant;
+  return is_previous_over && marks.connection_number > session->connection_number ? kEnd : kNone;
+}
+
+PacketVerdict JudgePacket(const TransitPacket& packet, const nat::Session* session) {
+  return packet.IsOutbound() ? JudgeOutbound(packet, session) : JudgeInbound(packet, session);
+}
+
+}  // namespace shardnat::slice
