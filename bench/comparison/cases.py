@@ -56,11 +56,13 @@ def _search(start_rig: RigFactory, unit: Load, first_rate: float) -> Figures:
         rig = start_rig(testbed)
         measure_rate(rig, unit, first_rate, WARMUP_SECONDS)
         meter = CpuMeter(testbed, rig.measured_cpus)
-        best, count_per_cpu_second = find_max_rate(rig, meter, unit, first_rate)
+        best = find_max_rate(rig, meter, unit, first_rate)
         low_rate = LOW_PACKET_RATE / (1 if unit.data_rate else PACKETS_PER_CONNECTION)
-        _, count_at_low_rate = measure_cost(rig, meter, unit, low_rate)
+        count_at_low_rate = measure_cost(rig, meter, unit, low_rate).count_per_cpu_second
         saturation_rate = find_saturation_rate(rig, unit, max(best.rate, first_rate))
-        return {"per_cpu_second": count_per_cpu_second,
+        return {"per_cpu_second": best.count_per_cpu_second,
+                **{f"{role}_ns": 1e9 * seconds / best.count
+                   for role, seconds in zip(rig.cpu_roles, best.busy_seconds)},
                 "per_second": best.rate,
                 "p99_delay_ms": best.trial.p99_delay_ms,
                 "per_cpu_second_at_low_rate": count_at_low_rate,

@@ -21,7 +21,11 @@ class CpuMeter:
 
     def read_busy_seconds(self) -> float:
         """Returns a counter of the time in which the CPUs ran anything but the spinners."""
-        return sum(map(_read_lost_seconds, self._spinners))
+        return sum(self.list_busy_seconds())
+
+    def list_busy_seconds(self) -> list[float]:
+        """Returns that counter for each CPU."""
+        return list(map(_read_lost_seconds, self._spinners))
 
 
 def _create_idle_cgroup(testbed: Testbed) -> Path:

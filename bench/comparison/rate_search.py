@@ -24,6 +24,7 @@ class Rig:
 
     generator: Generator
     measured_cpus: list[int]
+    cpu_roles: tuple[str, ...] = ()  # What each of those runs, if they differ.
 
 
 @dataclass(frozen=True)
@@ -32,6 +33,11 @@ class Measurement:
     rate: float
     count: int  # Of delivered packets, or of completed connections.
     trial: TrialResult
+    busy_seconds: tuple[float, ...] = ()  # Of each measured CPU. Only measure_cost() sets it.
+
+    @property
+    def count_per_cpu_second(self) -> float:
+        return self.count and self.count / sum(self.busy_seconds)
 
     @property
     def is_within_limits(self) -> bool:
@@ -54,33 +60,27 @@ def measure_rate(rig: Rig, unit: Load, rate: float,
     return Measurement(rate, count / load.seconds, count, trial)
 
 
-def measure_cost(rig: Rig, meter: CpuMeter, unit: Load, rate: float) -> tuple[Measurement, float]:
-    """Returns one trial and its count per CPU-second."""
-    start_seconds = meter.read_busy_seconds()
-    measurement = measure_rate(rig, unit, rate)
-    count_per_cpu_second = measurement.count / (meter.read_busy_seconds() - start_seconds)
-    logging.debug("%9.0f per CPU-second", count_per_cpu_second)
-    return measurement, count_per_cpu_second
+def measure_cost(rig: Rig, meter: CpuMeter, unit: Load, rate: float) -> Measurement:
+    start_seconds = meter.list_busy_seconds()
+    measurement = dataclasses.replace(measure_rate(rig, unit, rate), busy_seconds=tuple(
+        end - start for start, end in zip(start_seconds, meter.list_busy_seconds())))
+    logging.debug("%9.0f per CPU-second", measurement.count_per_cpu_second)
+    return measurement
 
 
-def find_max_rate(rig: Rig, meter: CpuMeter, unit: Load,
-                  first_rate: float) -> tuple[Measurement, float]:
-    """Returns the trial at the highest rate within the limits, and its count per CPU-second.
-
-    Without such a trial, the rates are 0.
-    """
+def find_max_rate(rig: Rig, meter: CpuMeter, unit: Load, first_rate: float) -> Measurement:
+    """Returns the trial at the highest rate within the limits. Without one, the rates are 0."""
     best: Measurement | None = None
-    best_count_per_cpu_second = 0.0
     lowest_failed_rate = float("inf")
     rate = first_rate
     while best is None or lowest_failed_rate > SEARCH_PRECISION * best.offered_rate:
         if rate < first_rate / SEARCH_RANGE:
             logging.warning("no rate met the limits on loss and delay; is the machine busy?")
-            return Measurement(0, 0, 0, measure_rate(rig, unit, rate).trial), 0
+            return Measurement(0, 0, 0, measure_rate(rig, unit, rate).trial)
         for _ in range(ATTEMPTS_PER_RATE):
-            attempt, count_per_cpu_second = measure_cost(rig, meter, unit, rate)
+            attempt = measure_cost(rig, meter, unit, rate)
             if attempt.is_within_limits:
-                best, best_count_per_cpu_second = attempt, count_per_cpu_second
+                best = attempt
                 break
         else:
             lowest_failed_rate = rate
@@ -89,7 +89,7 @@ def find_max_rate(rig: Rig, meter: CpuMeter, unit: Load,
         else:
             rate = min(best.offered_rate * SEARCH_FACTOR,
                        (best.offered_rate * lowest_failed_rate) ** 0.5)
-    return best, best_count_per_cpu_second
+    return best
 
 
 def find_saturation_rate(rig: Rig, unit: Load, first_rate: float) -> float:

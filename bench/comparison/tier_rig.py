@@ -76,4 +76,5 @@ def start_tier_rig(testbed: Testbed, options: ClusterOptions, flow_count: int) -
     generator = start_traffic(testbed, cluster, allocator.take_cpus(options.lane_count), flow_count)
     for name in cluster.nodes:
         pin_node(testbed.processes[name].pid, *process_cpus)
-    return Rig(generator, process_cpus + queue_cpus)
+    queue_roles = (f"queue_{index}" for index in range(len(queue_cpus)))
+    return Rig(generator, process_cpus + queue_cpus, ("workers", "other_threads", *queue_roles))
