@@ -61,7 +61,7 @@ void PacketTracker::TrackActivity(Time now, Session& session, Time last_packet_t
 }
 
 void PacketTracker::AdoptIfOutdated(Time now, Session& session) {
-  if (!lifetimes_.IsOutdated(session)) return;
+  if (!lifetimes_.IsOutdated(session) || session.has_ended) return;
   session.last_packet_tick = lifetimes_.GetLastPacketTick(session);
   if (session.idle_state == IdleState::kCurrent) return;
   const bool is_dormant = session.idle_state == IdleState::kDormant;
@@ -80,7 +80,7 @@ void PacketTracker::CancelExpiry(Time now, Session& session) {
   if (!session.is_expiring) return;
   session.is_expiring = false;
   table_.PublishSession(session);
-  logger_.ScheduleCheckpoint(now, session);
+  logger_.LogUpdate(now, session);  // Until then a buddy without its owner drops the packets.
 }
 
 void PacketTracker::RecordPacket(Time now, Session& session, Tick packet_tick) {

@@ -120,9 +120,10 @@ Tick SessionLifetimes::GetPortReleaseTick(const Session& session) const {
                     MayBeHeld(session) ? GetStaleLeaseEndTick(GetLossTick(session)) : 0);
   }
   // Leases are granted in the log's order, so a replica with a later one knows of the end.
-  const Tick end_tick = GetLastPacketTick(session);
-  return std::max(std::min(takeover_end_tick, end_tick + 1 + confirmation_tick_count_),
-                  MayBeHeld(session) ? GetStaleLeaseEndTick(end_tick) : 0);
+  // After a kLagging takeover, the previous owner may not have known.
+  return std::max(
+      std::min(takeover_end_tick, session.last_packet_tick + 1 + confirmation_tick_count_),
+      MayBeHeld(session) ? GetStaleLeaseEndTick(GetLastPacketTick(session)) : 0);
 }
 
 Tick SessionLifetimes::GetDormancyEndTick(const Session& session) const {
