@@ -42,7 +42,7 @@ void RouteTable::SetAnnouncements(Time now, wire::PeerId peer, Route route,
                              record.prefix,
                              {record.epoch, record.generation},
                              record.role,
-                             record.has_lease});
+                             record.is_confirmed});
   }
   std::ranges::sort(slices);
   slices.erase(std::unique(slices.begin(), slices.end()), slices.end());
@@ -201,7 +201,7 @@ Route RouteTable::MakeRoute(const Slice& slice, const Announcement& announcement
   route.health = std::min(next_hops_.GetState(route.next_hop).health,
                           is_current ? PathHealth::kHealthy : PathHealth::kDegraded);
   // Another router may still reach the owner.
-  if (!announcement.has_lease) route.health = PathHealth::kDown;
+  if (!announcement.is_confirmed) route.health = PathHealth::kDown;
   return route;
 }
 

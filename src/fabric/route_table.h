@@ -84,7 +84,7 @@ class RouteTable {
     Ipv4Prefix prefix;
     wire::RecordVersion version;
     wire::RouteRole role{};
-    bool has_lease = true;
+    bool is_confirmed = true;
     bool has_link = true;
   };
 

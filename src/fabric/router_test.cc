@@ -54,7 +54,7 @@ class TestShard : public wire::TestPeer {
   }
   void Announce(RouteRole role, Epoch epoch = 1, uint32_t generation = 0) {
     announcer.Announce(
-        {kSlice, kPrefix, epoch, role, generation, /*has_lease=*/true, /*lease=*/10s});
+        {kSlice, kPrefix, epoch, role, generation, /*is_confirmed=*/true, /*lease=*/10s});
   }
   // The kernel reports the stop after `heartbeat_timeout`, and the worker does nothing more.
   void StopWorker(Time now, Duration heartbeat_timeout) {

@@ -52,7 +52,7 @@ class FlowLog {
   absl::StatusOr<HistoryScan> ScanHistory(const HistoryFilter& filter, const HistoryCursor& cursor,
                                           size_t limit) const;
 
-  // With the default settings, a buddy's nat::Coverage::confirmed_time is about 1.1 s old.
+  // With the default settings, a buddy's nat::Coverage::confirmed_time is about 0.1 s old.
   static constexpr Duration kMaxLogDelay = nat::kCoverageReportInterval + 1500ms;
 
  private:

@@ -68,9 +68,10 @@ bool FailureDetector::VerifySwap(Time now) {
   return is_confirmed || suspicion_->is_fork_abandoned;
 }
 
-void FailureDetector::HandleFabricInput(Time now, bool is_copy, bool has_lease) {
+void FailureDetector::HandleFabricInput(Time now, bool is_copy, bool is_confirmed) {
   if (!suspicion_) return;
-  if (!has_lease) suspicion_->stall_start = std::min(suspicion_->stall_start, suspicion_->duration);
+  if (!is_confirmed)
+    suspicion_->stall_start = std::min(suspicion_->stall_start, suspicion_->duration);
   if (!HasRecentInput(now)) {
     // Sparse input comes from a router that does not reach an owner that still runs.
     const bool is_route_new = is_copy || last_input_time_ == Time::min();

@@ -30,7 +30,7 @@ class FailureDetector {
 
   // The owner's replica has sent a message of its stream.
   void HandleOwnerMessage(Time now) { last_owner_message_time_ = now; }
-  void HandleFabricInput(Time now, bool is_copy, bool has_lease);
+  void HandleFabricInput(Time now, bool is_copy, bool is_confirmed);
   void HandleWitnessReport(Time now, store::ReplicaId sender, const WitnessReport& report);
   void HandleRecordNotice(const store::SliceRecord& record);
 

@@ -92,7 +92,7 @@ void Follower::HandleSegment(Time now, store::ReplicaId sender, const Segment& s
     round_trip_time_ = now - segment.echoed_time - context_.settings.keepalive_interval;
   }
   const absl::Status status = stream_->HandleSegment(now, segment);
-  lease_end_time_ = stream_->GetLeaseEndTime(lease_end_time_);
+  UpdateLease();
   if (stream_->IsInstalled()) {
     resumed_.reset();
     has_table_ = true;
@@ -111,7 +111,12 @@ void Follower::HandleCommitNotice(Time now, store::ReplicaId sender, const Commi
   if (!stream_ || stream_->id() != notice.stream || stream_->owner() != sender) return;
   detector_.HandleOwnerMessage(now);
   stream_->HandleCommitNotice(now, notice);
+  UpdateLease();
+}
+
+void Follower::UpdateLease() {
   lease_end_time_ = stream_->GetLeaseEndTime(lease_end_time_);
+  confirmation_time_ = std::max(confirmation_time_, stream_->confirmation_time());
 }
 
 void Follower::HandleRelease(store::ReplicaId sender, const Release& release) {

@@ -4,6 +4,7 @@
 
 #include "replication/failure_detector.h"
 #include "replication/incoming_stream.h"
+#include "replication/lease.h"
 #include "replication/replica_status.h"
 #include "replication/retransmission_timer.h"
 #include "replication/role_change.h"
@@ -42,8 +43,7 @@ class Follower {
 
   void HandleFabricInput(Time now, bool is_copy) {
     // Two replicas that are cut from each other and reach different routers would swap forever.
-    if (GetOfferedGeneration() != 0)
-      detector_.HandleFabricInput(now, is_copy, now < lease_end_time_);
+    if (GetOfferedGeneration() != 0) detector_.HandleFabricInput(now, is_copy, IsConfirmed(now));
   }
   // Whether such input would cause a takeover, so that the replica needs a route even without a
   // lease.
@@ -62,6 +62,12 @@ class Follower {
   // kBuddy also while the follower waits for the end of a handoff to it.
   Role GetRole() const;
   Time lease_end_time() const { return lease_end_time_; }
+  Time confirmation_time() const { return confirmation_time_; }
+  // See Route::is_confirmed.
+  bool IsConfirmed(Time now) const {
+    return now < lease_end_time_ &&
+           now < std::max(confirmation_time_, start_time_) + context_.settings.confirmation_timeout;
+  }
   // Of the latest record that the current owner has offered, or 0.
   uint64_t GetOfferedGeneration() const;
   // Leaves out the offers over a one-way link. This replica cannot relay over that, so the owner's
@@ -73,6 +79,7 @@ class Follower {
  private:
   bool MayBecomeRecorded() const;
   Time GetHandoffDeadline() const;
+  void UpdateLease();
   void DiscardTable();
   void Send(ShardId shard, const Message& message);
   std::optional<Promotion> FindPromotion(Time now);
@@ -93,6 +100,7 @@ class Follower {
   // While the table is that of the previous process, whose sessions had other ids.
   std::optional<SavedReplica> resumed_;
   Time lease_end_time_;
+  Time confirmation_time_ = start_time_ - kMaxLease;
   const Time stale_lease_end_time_;  // Of its time as owner.
   // The live table has every record that its owner had appended at this time.
   Time synchronized_time_;

@@ -134,6 +134,21 @@ TEST_F(FormerReplicasTest, OwnerWithALongSettingUsesItOnlyOnceItIsRecorded) {
   }));
 }
 
+// The flow log takes the table for complete up to that time.
+TEST(ConfirmationTimeTest, IsRecentAndNeverInTheFutureWithALongLease) {
+  ReplicaCluster cluster(/*shard_count=*/2, {.lease = 1h});
+  ASSERT_TRUE(cluster.RunUntilProtected(kShardA, kShardB));
+  cluster.RunFor(200ms);
+  cluster.SetIntent(kShardA, store::Membership::kActive, /*is_evacuating=*/true);
+  ASSERT_TRUE(cluster.RunUntilProtected(kShardB, kShardA));
+  cluster.RunFor(200ms);
+  for (const int shard : {kShardA, kShardB}) {
+    const Duration age = cluster.now() - cluster.FindReplica(shard)->GetConfirmationTime();
+    EXPECT_GE(age, 0s);
+    EXPECT_LT(age, 300ms);
+  }
+}
+
 TEST_F(FormerReplicasTest, FullListStillFitsAMessageAndKeepsTheLongestLease) {
   store::SliceRecord record = GetStoredRecord();
   for (uint64_t index = 0; index < 2 * store::kMaxFormerReplicaCount; ++index) {

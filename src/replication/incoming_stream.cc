@@ -4,6 +4,7 @@
 
 #include "absl/container/inlined_vector.h"
 #include "base/status.h"
+#include "replication/lease.h"
 
 namespace shardnat::replication {
 namespace {
@@ -95,15 +96,19 @@ void IncomingStream::HandleCommitNotice(Time now, const CommitNotice& notice) {
     state_.HandleAppliedCommit(now, committed_sequence_);
   }
   // Behind a backlog, each later grant would replace the waiting one before it starts.
-  if (notice.lease <= 0s || waiting_grant_) return;
-  const Duration lease = std::min(notice.lease, context_.settings.lease);
-  waiting_grant_ = {notice.grant_sequence, notice.request_time + lease};
+  if (notice.grant.lease <= 0s || waiting_grant_) return;
+  const Duration lease = std::min(notice.grant.lease, context_.settings.lease);
+  const Duration age = std::clamp(notice.grant.confirmation_age, Duration(), kMaxLease);
+  // Twice the age covers any drift of the owner's clock.
+  waiting_grant_ = {notice.grant_sequence, notice.request_time + lease,
+                    std::max(notice.request_time, Time()) - 2 * age};
   StartDueGrant();
 }
 
 void IncomingStream::StartDueGrant() {
   if (!waiting_grant_ || next_sequence_ < waiting_grant_->sequence) return;
   granted_end_time_ = std::max(granted_end_time_, waiting_grant_->end_time);
+  confirmation_time_ = std::max(confirmation_time_, waiting_grant_->confirmation_time);
   waiting_grant_.reset();
 }
 

@@ -35,6 +35,8 @@ class IncomingStream {
   bool IsInstalled() const { return !is_staging_; }
   // Returns the end of the replica's lease, which was `previous_end_time` before the last input.
   Time GetLeaseEndTime(Time previous_end_time) const;
+  // Of the last grant that has started. No later owner had acted at this time.
+  Time confirmation_time() const { return confirmation_time_; }
   // The stream has delivered every record that the owner had appended at this time.
   Time synchronized_time() const { return synchronized_time_; }
 
@@ -44,9 +46,10 @@ class IncomingStream {
     Time echoed_time;
   };
 
-  struct Grant {
+  struct WaitingGrant {
     uint64_t sequence = 0;  // See CommitNotice::grant_sequence.
     Time end_time;
+    Time confirmation_time;
   };
 
   void StartDueGrant();
@@ -69,7 +72,8 @@ class IncomingStream {
   Time synchronized_time_ = Time::min();
   uint64_t committed_sequence_ = 0;
   RecordPosition snapshot_end_position_ = 0;
-  std::optional<Grant> waiting_grant_;
+  std::optional<WaitingGrant> waiting_grant_;
+  Time confirmation_time_ = Time::min();
   Time granted_end_time_ = Time::min();
   Time next_ack_time_ = Time::min();
   Health acked_health_ = Health::kHealthy;

@@ -31,7 +31,7 @@ auto TieFields(Ack& ack) {
 }
 auto TieFields(CommitNotice& notice) {
   return std::tie(notice.stream, notice.committed_sequence, notice.grant_sequence,
-                  notice.request_time, notice.lease);
+                  notice.request_time, notice.grant.lease, notice.grant.confirmation_age);
 }
 auto TieFields(LeaseQuery& query) { return std::tie(query.asking_slice, query.record); }
 auto TieFields(LeaseReturn& lease_return) {

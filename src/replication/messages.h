@@ -57,15 +57,20 @@ struct Ack {
   bool has_table_room = true;   // See Environment::HasTableRoom().
 };
 
+struct Grant {
+  Duration lease{};             // 0 for a learner.
+  Duration confirmation_age{};  // Of the owner's Log::GetConfirmationTime().
+};
+
 // Owner to follower: reports commits at once, and answers the request for a lease that each Ack is.
 struct CommitNotice {
   StreamId stream;
   uint64_t committed_sequence = 0;  // The earlier segments are committed.
-  // The follower may translate until `request_time` + `lease`, once it has applied the segments
+  // The follower may translate until `request_time` + the lease, once it has applied the segments
   // before `grant_sequence`. Those hold everything that the owner has logged so far.
   uint64_t grant_sequence = 0;
   Time request_time;  // An Ack::send_time.
-  Duration lease{};   // 0 for a learner.
+  Grant grant;
 };
 
 // Owner of `asking_slice` to a former replica of the slice of `record`.

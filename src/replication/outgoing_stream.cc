@@ -113,12 +113,12 @@ Time OutgoingStream::Flush(Time now, const store::SliceRecord& record, LogIndex 
   return CanQueueSnapshotChunk(limits) ? std::min(deadline, next_chunk_time_) : deadline;
 }
 
-void OutgoingStream::AnnounceCommit(LogIndex commit_index, Duration lease) {
+void OutgoingStream::AnnounceCommit(LogIndex commit_index, Grant grant) {
   if (phase_ != Phase::kLog) return;
   const bool has_new_commit = sender_.AdvanceCommittedSequence(commit_index);
-  if (!has_new_commit && (is_grant_current_ || lease == 0s)) return;
-  sender_.SendCommitNotice(lease);
-  is_grant_current_ = lease > 0s;
+  if (!has_new_commit && (is_grant_current_ || grant.lease == 0s)) return;
+  sender_.SendCommitNotice(grant);
+  is_grant_current_ = grant.lease > 0s;
 }
 
 size_t OutgoingStream::GetSharingCount() const {

@@ -47,8 +47,8 @@ class OutgoingStream {
   Time Flush(Time now, const store::SliceRecord& record, LogIndex last_index, Urgency urgency);
 
   // Follows each Flush(). Tells the follower of new commits at once, and renews its lease with each
-  // keepalive. `lease` is 0 unless the record names the follower as the buddy.
-  void AnnounceCommit(LogIndex commit_index, Duration lease);
+  // keepalive. `grant` is empty unless the record names the follower as the buddy.
+  void AnnounceCommit(LogIndex commit_index, Grant grant);
 
   // kProtected if the follower holds the table and acks in time.
   Protection GetProtection(Time now) const;

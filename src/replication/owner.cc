@@ -129,10 +129,10 @@ Time Owner::GetLeaseEndTime() const {
 }
 
 // The buddy measures it from an earlier time, but possibly on a slower clock.
-Duration Owner::GetBuddyLease(Time now) const {
-  if (!HasLease(now)) return 0s;
+Grant Owner::GetGrant(Time now) const {
+  if (!HasLease(now)) return {};
   const Duration remaining = GetLeaseEndTime() - now;
-  return SubtractClockDrift(remaining);
+  return {SubtractClockDrift(remaining), now - log_.GetConfirmationTime()};
 }
 
 Duration Owner::GetRenewalInterval(Time now) const {

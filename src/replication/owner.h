@@ -30,12 +30,18 @@ class Owner {
 
   // Returns the time of the next call.
   Time Poll(Time now);
-  Time FlushLog(Time now) { return log_.Flush(now, GetBuddyLease(now)); }
+  Time FlushLog(Time now) { return log_.Flush(now, GetGrant(now)); }
 
   bool HasLease(Time now) const { return now < GetLeaseEndTime(); }
   // Also counts the lease that the replica had as buddy.
   Time GetTranslationEndTime() const {
     return std::max(GetLeaseEndTime(), inherited_lease_end_time_);
+  }
+  // See Route::is_confirmed.
+  bool IsConfirmed(Time now) const {
+    return now < GetTranslationEndTime() &&
+           now < std::max(log_.GetConfirmationTime(), log_.start_time()) +
+                     context_.settings.confirmation_timeout;
   }
   // The record already names the next owner, and the log is being flushed.
   bool IsHandingOff() const { return handoff_deadline_ != kNever; }
@@ -51,7 +57,7 @@ class Owner {
   bool IsOwnHandoff(const store::SliceRecord& record) const;
   Duration GetLease() const { return std::min(context_.settings.lease, log_.GetRecordedLease()); }
   Time GetLeaseEndTime() const;
-  Duration GetBuddyLease(Time now) const;
+  Grant GetGrant(Time now) const;
   Duration GetRenewalInterval(Time now) const;
   void ApplyProgress(Time now);
   Time MaintainLease(Time now);

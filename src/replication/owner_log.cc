@@ -150,7 +150,7 @@ bool OwnerLog::AdvanceCommitIndex() {
   return true;
 }
 
-Time OwnerLog::Flush(Time now, Duration buddy_lease) {
+Time OwnerLog::Flush(Time now, Grant grant) {
   const bool has_new_entry = std::exchange(flushed_index_, last_index_) != last_index_;
   if (has_new_entry) last_append_time_ = now;
   const bool is_deferrable = !std::exchange(has_urgent_entry_, false) && has_new_entry;
@@ -168,7 +168,7 @@ Time OwnerLog::Flush(Time now, Duration buddy_lease) {
                                                 {.is_snapshot_urgent = !has_buddy_,
                                                  .is_log_deferrable = is_deferrable}));
     const bool gets_lease = stream == buddy_.get() && !pending_replacement_;
-    stream->AnnounceCommit(commit_index_, gets_lease ? buddy_lease : 0s);
+    stream->AnnounceCommit(commit_index_, gets_lease ? grant : Grant());
   }
   return deadline;
 }

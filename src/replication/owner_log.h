@@ -39,8 +39,8 @@ class OwnerLog final : public Log {
   // Raises the commit index to what the acks prove. Returns whether it rose.
   bool AdvanceCommitIndex();
 
-  // Grants `buddy_lease` to the buddy. Returns the time of the next call.
-  Time Flush(Time now, Duration buddy_lease);
+  // Sends `grant` to the buddy. Returns the time of the next call.
+  Time Flush(Time now, Grant grant);
 
   // There must be no learner, and `replica` must not be the buddy.
   void StartLearner(Time now, store::ReplicaId replica);
@@ -76,6 +76,7 @@ class OwnerLog final : public Log {
     return record_.lease > 0s ? record_.lease : context_.settings.lease;
   }
   uint64_t generation() const { return record_.generation; }
+  Time start_time() const { return start_time_; }
   Time last_append_time() const { return last_append_time_; }
   // Each may be null.
   const OutgoingStream* buddy() const { return buddy_.get(); }

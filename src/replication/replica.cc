@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "replication/lease.h"
-
 namespace shardnat::replication {
 
 bool NeedsReplica(const store::SliceRecord& record, ShardId shard) {
@@ -174,12 +172,7 @@ Disposition Replica::GetDisposition(Time now) const {
 }
 
 Time Replica::GetConfirmationTime() const {
-  if (owner_) return owner_->log().GetConfirmationTime();
-  // The margin covers the clocks' drift between the owner's confirmation and its grant.
-  const Settings& settings = context_.settings;
-  const Duration lease = GetRecord().lease > 0s ? GetRecord().lease : settings.lease;
-  return follower_->lease_end_time() - SubtractClockDrift(SubtractClockDrift(lease)) -
-         settings.GetConfirmationTimeout() / 10;
+  return owner_ ? owner_->log().GetConfirmationTime() : follower_->confirmation_time();
 }
 
 std::optional<Route> Replica::GetRoute(Time now) const {
@@ -189,14 +182,15 @@ std::optional<Route> Replica::GetRoute(Time now) const {
   const Epoch epoch = GetRecord().epoch;
   // The buddy can learn of a write before the owner, and must not outrank it meanwhile.
   if (follower_) {
-    return Route{epoch, follower_->GetRouteGeneration(), /*is_owner=*/false, has_lease};
+    return Route{epoch, follower_->GetRouteGeneration(), /*is_owner=*/false,
+                 follower_->IsConfirmed(now)};
   }
   if (owner_->IsHandingOff()) return Route{epoch};
   // Without the store the roles cannot change, but the buddy can translate the established flows.
   if (owner_->IsYieldOverdue(now) && context_.environment.GetHealth() == Health::kUnusable) {
     return Route{epoch};
   }
-  return Route{epoch, owner_->log().generation(), /*is_owner=*/true};
+  return Route{epoch, owner_->log().generation(), /*is_owner=*/true, owner_->IsConfirmed(now)};
 }
 
 Role Replica::GetRole() const { return owner_ ? Role::kOwner : follower_->GetRole(); }

@@ -26,7 +26,9 @@ struct Route {
   Epoch epoch = 0;
   uint64_t generation = 0;  // Of a record of `epoch` that the owner knows, or 0.
   bool is_owner = false;
-  bool has_lease = true;
+  // The replica has a lease, and Settings::confirmation_timeout has not passed since its renewal.
+  // Otherwise it probably cannot serve new flows, and a router prefers another path.
+  bool is_confirmed = true;
 
   bool operator==(const Route&) const = default;
 };

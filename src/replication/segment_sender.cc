@@ -84,11 +84,11 @@ bool SegmentSender::AdvanceCommittedSequence(LogIndex commit_index) {
   return committed_sequence_ != previous_sequence;
 }
 
-void SegmentSender::SendCommitNotice(Duration lease) {
+void SegmentSender::SendCommitNotice(Grant grant) {
   if (follower_time_ == Time::min()) return;
   SendMessage(context_, slice_, shard_,
               CommitNotice{stream_, committed_sequence_, first_sequence_ + queue_.size(),
-                           follower_time_, lease});
+                           follower_time_, grant});
 }
 
 Time SegmentSender::Flush(Time now, bool is_deferrable) {

@@ -36,9 +36,9 @@ class SegmentSender {
 
   // Raises the committed sequence to what `commit_index` covers. Returns whether it rose.
   bool AdvanceCommittedSequence(LogIndex commit_index);
-  // Grants `lease` from the follower's latest ack, behind everything that is queued. Does nothing
-  // before the first ack.
-  void SendCommitNotice(Duration lease);
+  // Sends `grant`, which runs from the follower's latest ack, behind everything that is queued.
+  // Does nothing before the first ack.
+  void SendCommitNotice(Grant grant);
 
   // Of the last marked segment that was acked.
   const std::optional<Progress>& progress() const { return progress_; }

@@ -354,7 +354,7 @@ void HostedSlice::AnnounceRoute() {
   if (!route) return context_.announcer.Withdraw(record.id);
   context_.announcer.Announce({record.id, record.prefix, route->epoch,
                                route->is_owner ? wire::RouteRole::kOwner : wire::RouteRole::kBackup,
-                               static_cast<uint32_t>(route->generation), route->has_lease,
+                               static_cast<uint32_t>(route->generation), route->is_confirmed,
                                context_.config.replication.lease, announced_prefixes_});
 }
 

@@ -26,7 +26,7 @@ std::string EncodeState(const ShardState& state) {
     entry.set_prefix_length(announcement.prefix.length);
     entry.set_epoch(announcement.epoch);
     entry.set_is_backup(announcement.role == RouteRole::kBackup);
-    entry.set_has_lease(announcement.has_lease);
+    entry.set_is_confirmed(announcement.is_confirmed);
     entry.set_generation(announcement.generation);
     entry.set_lease_ms(announcement.lease / 1ms);
     for (const Ipv4Prefix prefix : announcement.added_prefixes) {
@@ -60,7 +60,8 @@ std::optional<ShardState> DecodeShardState(Bytes bytes) {
     if (entry.slice() >= UINT16_MAX || !prefix) return std::nullopt;
     state.announcements.push_back({static_cast<SliceId>(entry.slice()), *prefix, entry.epoch(),
                                    entry.is_backup() ? RouteRole::kBackup : RouteRole::kOwner,
-                                   entry.generation(), entry.has_lease(), entry.lease_ms() * 1ms});
+                                   entry.generation(), entry.is_confirmed(),
+                                   entry.lease_ms() * 1ms});
     for (const proto::Announcement::Prefix& added : entry.added_prefixes()) {
       const auto added_prefix = DecodeAnnouncedPrefix(added.base(), added.length());
       if (!added_prefix) return std::nullopt;

@@ -31,9 +31,9 @@ struct Announcement {
   Ipv4Prefix prefix;
   Epoch epoch = 0;
   RouteRole role = RouteRole::kOwner;
-  uint32_t generation = 0;  // Of the slice record that the announcer knows.
-  bool has_lease = true;    // Otherwise a packet only makes the announcer take over.
-  Duration lease{};         // The longest that its fast path translates after its worker stops.
+  uint32_t generation = 0;   // Of the slice record that the announcer knows.
+  bool is_confirmed = true;  // See replication::Route.
+  Duration lease{};          // The longest that its fast path translates after its worker stops.
   // The further prefixes of an address group. The list of one slice only grows.
   std::vector<Ipv4Prefix> added_prefixes{};
 
