@@ -13,6 +13,8 @@ while it is in the record, binds a port to two flows. `model/ownership.pml` find
 With the rules, the model has 423,000 states for three shards (305,000 before) and 12.3 million for four. The two violations that need
 four shards each took 5.8 million states, so `scripts/check-model` lets the owner change only at the second write for those.
 
+[The long lease](long-lease.md) has since replaced the quarantine in this argument.
+
 **Why the quarantine still suffices.** Every lease, granted or not, ends at most `failover.lease` after a time at which no later owner had acted and
 its holder had every Delete logged so far. Any Delete that the holder lacks is later, and so is its quarantine, which is longer than the lease.
 The argument does not mention roles, so a replica keeps its lease through a handoff or a takeover, and no packet needs to wait for the next one.

@@ -1,0 +1,77 @@
+# The long lease
+
+## Problem
+
+With etcd down and one replica lost, the survivor cannot tell whether it has been replaced. Its lease ended after 9 s, and its flows stalled. So the loss of a zone
+with etcd's majority stopped every slice that had a replica there. The lease had to be shorter than the port quarantine, and a quarantine of 20 minutes would take 480M ports at peak.
+
+A former replica holds only the sessions that existed at its replacement. So only those keep their ports, and only until it gives the lease back.
+
+## Who may hold a lease
+
+| Option | Why not |
+|---|---|
+| Every shard, after a takeover | One dead shard would cost every later takeover of every slice 20 minutes |
+| The owner's memory, passed on in a handoff, as before | A takeover forgets it, and must then wait for a whole lease even if the deposed owner is back at once |
+| A list in the slice's log | It has exact times and needs no etcd. But a reset or a forced removal loses it, and those need it most |
+| **A list in the slice record** | |
+
+A buddy's replacement adds it to the list, a reset adds both replicas, and a new slice inherits the list of a removed one with its addresses.
+A deposed owner needs no entry while it is the buddy, because each commit needs its ack, and its snapshot ends its old lease.
+
+The record has no clock, so each replica measures an entry from when it first saw it. A handoff passes on the earlier end.
+The record also states the lease in force. A holder uses the shorter of that and its setting, and an owner waits for the recorded one, so shards may differ.
+
+## A return
+
+| Case | Proof |
+|---|---|
+| The replica still runs | It answers the owner's query once it knows of its replacement and has no lease |
+| It has restarted or rebooted | Its shard's registration has the same machine id and endpoint, **and the new process's link has come up** |
+| It runs elsewhere now | None. The lease expires |
+
+The design asked for a boot id. That is unnecessary: a worker starts only after its program has replaced the old one and it has zeroed the old program's pinned leases, so the link proves both cases.
+A registration alone proves nothing, because the old program runs on while the new process waits.
+
+My first version removed each returned entry with a write 250 ms later. A shard that paused every 6 s then caused 14 writes instead of 9, and each write stalls commits for a round trip.
+Now the next ordinary write removes it. A write of its own follows only for a shard that is leaving, or after `failover.max_hold_down`.
+
+## Sessions
+
+| Session | Cap | Port |
+|---|---|---|
+| Its flow closes | Free at once | Kept until the return, and one lease after the close at most |
+| It idles | Free at the same time as with a lease of 10 s | **Dormant** until one idle timeout after the return or the lease's end |
+| Another VM takes its tuple | Free at once | Withheld for the lease. The flow index cannot hold both sessions |
+
+Dormancy is a fourth `IdleState`, so a packet renews the session as it would an overdue one, without admission. The slice then raises its own quota, and the ledger grants less to others.
+A SYN or DNS query with a new number is a new flow and is admitted as usual. Any other UDP packet revives the session, because the host cannot tell a one-way stream from a new flow. A tenant can thus exceed its cap by its dormant UDP sessions.
+
+A held session's timer fires every 10 s. Firing all timers at a return would be exact, but would log a checkpoint of every active session at each planned change.
+
+## What the model and the seeds found
+
+| Found by | Bug |
+|---|---|
+| `ownership.pml` | An owner logs a session's end, is deposed by a buddy that lacks it, and takes over again. "One lease after the end" is then too early. The wait restarts at such a takeover |
+| Seed 4000000834 | The cancellation of an announced expiry waited for a checkpoint, up to 1 s. If the owner and etcd were lost meanwhile, the buddy dropped the flow for good |
+| Seed 3000000062 | Each restart of the owner delayed an ended session's Delete, even with no former replica |
+| A review | The lease's end had a second job: routers then preferred another path, and a buddy with traffic took over. Routes now say whether the replica was confirmed in the last 10 s |
+| The same | The flow log derived a buddy's confirmation time from its lease's end. After a handoff that was 56 s in the future, so `whois` could have called a bound port unbound. Grants now carry the time |
+
+The model lost its sets of older leases: a wait ends every lease, and those that can be renewed return at once. With all features it had over 12 million states, so each run adds one or two.
+`GRANT_ENDS_WITH_LEASE` has no violation any more, because a replacement stops the grants first. The code keeps it for an etcd that loses writes.
+
+## The default
+
+A buddy translates for 90% of the lease, so 15 minutes need 17. 20 minutes leave a margin, and an hour needs `70m`. The ports that a loss retains do not depend on the length, only the time for which it retains them.
+
+## Limits
+
+- While a slice has no buddy, nothing commits. So during the outage itself, its closed connections still count against their caps.
+- A session whose expiry is announced, or that is overdue or dormant, needs its owner. A buddy alone drops its packets.
+- A replica that gets a snapshot, and an owner that restarts, no longer know which sessions are older than a listed replacement. They retain all that exist then. A restart also restarts the wait.
+- Any later return or change of owner within the lease restarts a dormant session's idle timeout.
+- A return does not shorten the wait of a withheld port.
+- If etcd fails between a proposal and its answer while the buddy works, all of the slice's sessions are retained until etcd answers or the lease ends. Its new flows are referred once the ports run out.
+- If etcd loses its data and no shard writes the record back, the list is lost too, and `slice reopen` relies on the operator.
