@@ -33,6 +33,11 @@ void UseShortTimers(Options& options) {
                         .icmp = 800ms};
 }
 
+Options MakeShortLeaseOptions(Options options) {
+  options.shard.replication.lease = 10s;
+  return options;
+}
+
 void UseSlowHeartbeats(Options& options) {
   options.shard.link.shard_heartbeat = {1s, 3};
   options.shard.link.max_packet_age = 8s;

@@ -47,6 +47,9 @@ struct Options {
 // order, so that ports are reused within a few simulated seconds.
 void UseShortTimers(Options& options);
 
+// The defaults, but with a lease of 10 s, for a test that waits for its end.
+Options MakeShortLeaseOptions(Options options = {});
+
 // Stretches heartbeats to 1 s, which makes an idle simulated hour cost about a second. Detecting a
 // failure then takes 3 s.
 void UseSlowHeartbeats(Options& options);

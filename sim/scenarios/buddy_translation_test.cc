@@ -21,7 +21,7 @@ size_t SendFragmentedDatagram(Scenario& sim, RawFlow& flow, Side sender) {
 }
 
 TEST(BuddyTranslationTest, PingsAndFragmentsPassUntilTheLeaseEnds) {
-  OwnershipScenario sim;
+  OwnershipScenario sim(MakeShortLeaseOptions());
   const Flow& ping = sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kIcmp));
   FlowSpec spec = sim.MakeFlowSpec(Protocol::kUdp);
   spec.inside_port = 40'000;

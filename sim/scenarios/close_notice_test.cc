@@ -181,7 +181,7 @@ Network::RuleId HoldSynOfAResetConnection(OwnershipScenario& sim) {
 
 // The network holds that SYN until `delay` after the reset.
 size_t CountSessionsAfterLateSyn(Duration delay, bool has_crash, bool has_earlier_session) {
-  Options options;
+  Options options = MakeShortLeaseOptions();
   options.shard.slice.nat.timeouts.tcp_closed = 300ms;
   OwnershipScenario sim(options);
   if (has_earlier_session) {

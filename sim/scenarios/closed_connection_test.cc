@@ -45,7 +45,7 @@ void CloseConnectionsUnnoticed(OwnershipScenario& sim) {
 
 TEST(ClosedConnectionTest, ConnectionsThatClosedWithoutABuddyEndAndALiveOneStays) {
   for (const bool does_agent_restart : {true, false}) {
-    OwnershipScenario sim;
+    OwnershipScenario sim(MakeShortLeaseOptions());
     CloseConnectionsUnnoticed(sim);
     if (does_agent_restart) {
       sim.cluster().KillProcess(Node::Host(0));
@@ -61,7 +61,7 @@ TEST(ClosedConnectionTest, ConnectionsThatClosedWithoutABuddyEndAndALiveOneStays
 }
 
 TEST(ClosedConnectionTest, ConnectionsThatClosedWithoutABuddyEndAfterAHandoff) {
-  OwnershipScenario sim;
+  OwnershipScenario sim(MakeShortLeaseOptions());
   CloseConnectionsUnnoticed(sim);
   TakeOver(sim);
   ASSERT_TRUE(sim.administrator().EvacuateShard(kShardB).ok());
@@ -70,7 +70,7 @@ TEST(ClosedConnectionTest, ConnectionsThatClosedWithoutABuddyEndAfterAHandoff) {
 }
 
 TEST(ClosedConnectionTest, UnansweredSynsEndAfterADelayedTakeover) {
-  OwnershipScenario sim;
+  OwnershipScenario sim(MakeShortLeaseOptions());
   FlowSpec spec = sim.MakeFlowSpec();
   spec.is_server_silent = true;
   const Flow& abandoned = sim.ConnectFlow(spec, 10ms);
@@ -129,7 +129,7 @@ TEST(ClosedConnectionTest, ConnectionWhoseHandshakeOnlyTheHostSawStays) {
 }
 
 TEST(ClosedConnectionTest, CloseWhoseFirstFinTheFailedOwnerSawEnds) {
-  OwnershipScenario sim;
+  OwnershipScenario sim(MakeShortLeaseOptions());
   const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
   sim.traffic().SendFin(flow, Side::kVm);
   sim.RunFor(100ms);
@@ -187,7 +187,7 @@ TEST(ClosedConnectionTest, ResetBehindTheVmsDataEndsASessionOnlyIfTheServerLacks
 }
 
 TEST(ClosedConnectionTest, ConnectionThatClosedUnnoticedEndsAfterAMove) {
-  OwnershipScenario sim;
+  OwnershipScenario sim(MakeShortLeaseOptions());
   CloseConnectionsUnnoticed(sim);
   TakeOver(sim);
   sim.cluster().MoveVm(sim.GetVm(), Node::Host(1));
@@ -260,7 +260,7 @@ TEST(ClosedConnectionTest, HandoffUnderTrafficDelaysNoExpiry) {
 }
 
 TEST(ClosedConnectionTest, CloseJustBeforeTheDeposedOwnersLeaseEndsIsNoticed) {
-  Options options;
+  Options options = MakeShortLeaseOptions();
   nat::Settings& nat = options.shard.slice.nat;
   OwnershipScenario sim(options);
   FlowSpec spec = sim.MakeFlowSpec();
@@ -280,7 +280,7 @@ size_t CountSessionsAfterDelayedReset(bool has_handoff) {
   Options options;
   options.shard.slice.nat.timeouts.tcp_closed = 400ms;
   OwnershipScenario sim(options);
-  sim.RunFor(options.shard.replication.lease);
+  sim.RunFor(options.shard.replication.confirmation_timeout);
   FlowSpec spec = sim.MakeFlowSpec();
   spec.inside_port = 40'000;
   RawFlow flow(sim, spec);

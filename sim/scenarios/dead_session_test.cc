@@ -96,7 +96,7 @@ TEST(DeadSessionTest, NoStaleCopiesKeepAClosedConnection) {
 }
 
 TEST(DeadSessionTest, SimultaneousCloseOnAnIsolatedOwnerEnds) {
-  DeadSessionScenario sim;
+  DeadSessionScenario sim(MakeShortLeaseOptions());
   const Flow& closed = sim.ConnectFlow(sim.MakeFlowSpec());
   const Flow& half_closed = sim.ConnectFlow(sim.MakeFlowSpec());
   sim.CutLinks({kShardA}, {kAllShards});
@@ -112,7 +112,7 @@ TEST(DeadSessionTest, SimultaneousCloseOnAnIsolatedOwnerEnds) {
 }
 
 TEST(DeadSessionTest, RepeatedTakeoversDoNotKeepAnAbandonedConnection) {
-  DeadSessionScenario sim(UseOneTimeout());
+  DeadSessionScenario sim(MakeShortLeaseOptions(UseOneTimeout()));
   sim.ConnectFlow(sim.MakeFlowSpec());
   sim.AbandonFlows();
   // The last takeover before the session is overdue grants one lease and one more timeout.
@@ -167,7 +167,7 @@ TEST(DeadSessionTest, PacketsOfAVmKeepItsSessionWhileItsHostGetsNoQuery) {
 }
 
 TEST(DeadSessionTest, CloseThroughALostBuddyEndsItsSession) {
-  DeadSessionScenario sim({.shard_count = 5});
+  DeadSessionScenario sim(MakeShortLeaseOptions({.shard_count = 5}));
   const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
   sim.cluster().CrashNode(kShardB);
   sim.RunFor(140s);

@@ -45,7 +45,7 @@ TEST(DetachTest, SessionsEndAlthoughServersKeepSending) {
 
 TEST(DetachTest, NewOwnerEndsTheSessionsIfTheOldOneMissedTheDetach) {
   for (const bool is_crash : {true, false}) {
-    DetachScenario sim;
+    DetachScenario sim(MakeShortLeaseOptions());
     const Network::RuleId rule = sim.HoldWatch(kShardA);
     sim.DetachVm();
     sim.SendReplies(2s);

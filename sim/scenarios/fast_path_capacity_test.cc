@@ -52,7 +52,8 @@ class FastPathCapacityTest : public testing::Test {
     }
   }
 
-  Scenario sim_{{.fast_path_session_capacity = kCapacity, .worker_packet_rate = 1000}};
+  Scenario sim_{
+      MakeShortLeaseOptions({.fast_path_session_capacity = kCapacity, .worker_packet_rate = 1000})};
   const std::deque<Flow>& flows_ = sim_.traffic().flows();
 };
 

@@ -21,7 +21,7 @@ struct StoreCut {
 class StoreCutTest : public testing::TestWithParam<StoreCut> {};
 
 TEST_P(StoreCutTest, FlowsAndAdmissionSurviveTheCrashOfThePartner) {
-  OwnershipScenario sim;
+  OwnershipScenario sim(MakeShortLeaseOptions());
   sim.ConnectFlows(20);
   sim.CutLinks(GetParam().cut_shards, {kStore});
   sim.RunFor(GetParam().time_before_crash);
@@ -134,7 +134,7 @@ TEST(LastingFaultTest, DrainHandsNoSliceToABuddyWithoutRouters) {
 }
 
 TEST(LastingFaultTest, IdleSessionsExpireThroughRepeatedTakeoversAndFailbacks) {
-  Options options;
+  Options options = MakeShortLeaseOptions();
   options.shard.slice.nat.timeouts.tcp_established = 5s;
   options.shard.replication.hold_down = options.shard.replication.max_hold_down = 1s;
   OwnershipScenario sim(options);

@@ -8,7 +8,6 @@ namespace shardnat::sim {
 namespace {
 
 using packet::Protocol;
-using replication::Role;
 
 constexpr SliceId kSlice = OwnershipScenario::kSlice;
 constexpr TenantId kTenant{1};
@@ -79,6 +78,10 @@ void ExpectFlowsToContinue(Options options, Node lost_shard, Duration duration) 
   ASSERT_TRUE(sim.WaitUntilHealthy(30s));
   sim.AuditAllFlows();
   EXPECT_TRUE(sim.TryNewFlow());
+}
+
+TEST(LongLeaseTest, FlowsContinueForFifteenMinutesByDefault) {
+  for (const Node shard : {kShardA, kShardB}) ExpectFlowsToContinue({}, shard, 15min);
 }
 
 TEST(LongLeaseTest, FlowsContinueForAnHourWithoutTheStoreAndEitherReplica) {
@@ -205,6 +208,16 @@ TEST_F(LostOwnerTest, RestartKeepsTheCapFreeAndThePortsBound) {
   EXPECT_EQ(sim_.GetOwnerStatus().ports.retained_count, kFlowCount);
 }
 
+// Router 0 hears only the deposed owner, but reaches the next one through router 1.
+TEST(LongLeaseTest, NewFlowsAvoidADeposedOwnerAfterTheConfirmationTimeout) {
+  LeaseScenario sim(MakeOptions());
+  sim.CutLinks({kShardA}, {kAllShards, Node::Router(1), kStore});
+  sim.CutLinks({Node::Router(0)}, {kShardB, kShardC, kShardD});
+  ASSERT_TRUE(sim.WaitUntilReplaced(kShardA));
+  sim.RunFor(2s);
+  EXPECT_TRUE(sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kUdp)).is_established);
+}
+
 TEST(LongLeaseTest, PortOfADisplacedSessionIsWithheld) {
   LeaseScenario sim(MakeOptions(/*port_count=*/1));
   FlowSpec spec = sim.MakeFlowSpec(Protocol::kUdp, /*host=*/1);
@@ -264,7 +277,6 @@ TEST_F(LostSliceTest, SliceOnTheAddressesOfARemovedOneWaitsForItsLeases) {
 
 TEST(LongLeaseTest, DrainAndPortsAreNormalAMinuteAfterTwentyReboots) {
   Options options;
-  options.shard.replication.lease = 20min;
   options.shard.replication.max_hold_down = 5s;
   options.shard.slice.nat.timeouts.udp = 20s;
   LeaseScenario sim(options);

@@ -47,7 +47,7 @@ TEST(PromisesTest, DrainKeepsOldFlowsAndSendsNewOnesElsewhere) {
 }
 
 TEST(PromisesTest, ShardWithoutBuddyRefusesAndCountsNewFlows) {
-  Scenario sim;
+  Scenario sim(MakeShortLeaseOptions());
   const FlowSpec spec = sim.PlaceOnSlice({sim.GetVm()}, kSlice);
   const Flow& old_flow = sim.ConnectFlow(spec);
   const Node owner = sim.GetOwner(kSlice);

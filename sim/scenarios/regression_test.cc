@@ -53,7 +53,7 @@ void ExpectDeposedOwnerAgreesOnReusedTuple(Duration delay_before_reuse) {
   sim.RunFor(2s);
   EXPECT_TRUE(sim.ProbeFlow(second_flow, Side::kVm));
   sim.network().RemoveAllRules();
-  sim.RunFor(options.shard.replication.lease);
+  sim.RunFor(options.shard.replication.confirmation_timeout);
   ASSERT_TRUE(sim.AuditFlow(second_flow));
 
   // After the lease, the tuple's next connection leaves the draining shard.

@@ -64,7 +64,7 @@ TEST_P(AbortedTransferTest, LateCopiesEndNoIdleSecondConnection) {
   Options options;
   options.shard.slice.nat.timeouts.tcp_closed = 1s;
   OwnershipScenario sim(options);
-  sim.RunFor(options.shard.replication.lease);  // No session ends in the first lease.
+  sim.RunFor(options.shard.replication.confirmation_timeout);
   FlowSpec spec = sim.MakeFlowSpec();
   spec.inside_port = 40'000;
   RawFlow flow(sim, spec);
@@ -100,7 +100,7 @@ TEST_P(ReplayedConnectionTest, EndsNoIdleSecondConnection) {
   options.shard.slice.nat.timeouts.tcp_opening = 2s;
   options.shard.slice.nat.timeouts.tcp_closed = 1s;
   OwnershipScenario sim(options);
-  sim.RunFor(options.shard.replication.lease);  // No session ends in the first lease.
+  sim.RunFor(options.shard.replication.confirmation_timeout);
   FlowSpec spec = sim.MakeFlowSpec();
   spec.inside_port = 40'000;
   RawFlow flow(sim, spec);

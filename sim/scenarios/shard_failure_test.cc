@@ -98,7 +98,7 @@ class ShardFailureTest : public testing::TestWithParam<Failure> {
     RecordProperty("connect_delay", FormatDuration(connect_delay));
   }
 
-  Scenario sim_;
+  Scenario sim_{MakeShortLeaseOptions()};
   std::vector<const Flow*> flows_;
 };
 

@@ -30,7 +30,7 @@ class StoppedWorkersTest : public testing::TestWithParam<bool> {
     return route != routes.end() ? route->next_hop : std::nullopt;
   }
 
-  OwnershipScenario sim_;
+  OwnershipScenario sim_{MakeShortLeaseOptions()};
   const Flow& flow_ = sim_.ConnectFlow(sim_.MakeFlowSpec());
   const Duration lease_ = sim_.cluster().options().shard.replication.lease;
 };

@@ -35,7 +35,7 @@ void ExpectSliceOutlivesItsLease(OwnershipScenario& sim, const Flow& flow) {
 }
 
 TEST(StoreOutageTest, BuddyTakesOverThroughAnotherShardWhileTheStoreIsSlow) {
-  OwnershipScenario sim({.store_timeout = 2s});
+  OwnershipScenario sim(MakeShortLeaseOptions({.store_timeout = 2s}));
   const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
   sim.CutLinks({kShardB}, {kStore});
   sim.store().SetRequestTimeout(kShardB, 1s);  // It cannot measure the store's latency.
@@ -48,7 +48,7 @@ TEST(StoreOutageTest, BuddyTakesOverThroughAnotherShardWhileTheStoreIsSlow) {
 }
 
 TEST(StoreOutageTest, PairDoesNotDependOnAShardThatReturnsDuringTheOutage) {
-  OwnershipScenario sim;
+  OwnershipScenario sim(MakeShortLeaseOptions());
   const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
   sim.cluster().PauseNode(kShardA);
   sim.RunFor(1s);
@@ -62,7 +62,7 @@ TEST(StoreOutageTest, PairDoesNotDependOnAShardThatReturnsDuringTheOutage) {
 }
 
 TEST(StoreOutageTest, PairDoesNotDependOnAShardThatReturnsWhileTheStoreOnlyServesReads) {
-  OwnershipScenario sim;
+  OwnershipScenario sim(MakeShortLeaseOptions());
   const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
   sim.cluster().PauseNode(kShardA);
   sim.RunFor(1s);
@@ -77,7 +77,7 @@ TEST(StoreOutageTest, PairDoesNotDependOnAShardThatReturnsWhileTheStoreOnlyServe
 }
 
 TEST(StoreOutageTest, PairDoesNotDependOnTheSubstituteOfABuddyThatHasReturned) {
-  OwnershipScenario sim;
+  OwnershipScenario sim(MakeShortLeaseOptions());
   const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
   sim.CutLinks({kAllShards}, {kStore});
   sim.cluster().PauseNode(kShardB);
@@ -104,7 +104,7 @@ class UnansweredProposalTest : public testing::Test {
     sim_.network().DropMessages({.from = {kShardA, kStore}, .to = {kShardB, kShardC, kShardD}});
   }
 
-  OwnershipScenario sim_;
+  OwnershipScenario sim_{MakeShortLeaseOptions()};
   const Flow& flow_ = sim_.ConnectFlow(sim_.MakeFlowSpec());
   Network::RuleId proposal_{};
 };

@@ -12,7 +12,7 @@ struct Settings {
 
   // An owner translates only for this long after sending a request whose answer confirmed its
   // epoch. The sessions that a silent former replica holds keep their ports for as long.
-  Duration lease = 10s;
+  Duration lease = 20min;
   // The longest time between two confirmations of a replica's role, unless faults overlap. Failure
   // detection, renewal and idle timers derive from it, so that they do not grow with the lease.
   Duration confirmation_timeout = 10s;

@@ -264,7 +264,8 @@ def test_buddy_outranks_an_owner_without_an_uplink_while_etcd_is_down(start_clus
 
 
 def test_routes_of_a_paused_or_dead_process_do_not_win_without_etcd(start_cluster, start_traffic):
-    cluster = start_cluster(fabric="bgp", shards=2, hosts=1, tenants=1)
+    cluster = start_cluster(fabric="bgp", shards=2, hosts=1, tenants=1,
+                            settings={"failover.lease": "10s"})
     marker, = start_traffic(cluster).open_flows(1, vms=["vm-1-0"], server_address=SERVER_ADDRESS)
     owner = find_slice(cluster.get_status(), marker)["owner"]
     server = cluster.create_socket("internet", socket.SOCK_DGRAM)

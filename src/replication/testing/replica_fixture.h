@@ -11,13 +11,14 @@ inline constexpr int kShardB = 1;
 inline constexpr int kShardC = 2;
 inline constexpr int kShardD = 3;
 
-// A cluster with default settings in which A owns the slice, B is its buddy, and both hold 10 keys.
+// A cluster with default settings but a short lease, in which A owns the slice, B is its buddy, and
+// both hold 10 keys.
 template <int kShardCount>
 class ReplicaFixture : public ::testing::Test, public ReplicaCluster {
  protected:
-  static constexpr Settings kSettings{};
+  static constexpr Settings kSettings{.lease = 10s};
 
-  ReplicaFixture() : ReplicaCluster(kShardCount) {}
+  ReplicaFixture() : ReplicaCluster(kShardCount, kSettings) {}
 
   void SetUp() override {
     ASSERT_TRUE(RunUntilProtected(kShardA, kShardB));
