@@ -258,11 +258,12 @@ void RouteTable::WritePrefixes() const {
 const RouteTable::Announcement* RouteTable::FindBestRoute(
     const Slice& slice, std::optional<NextHopIndex> avoided) const {
   const auto get_rank = [&](const Announcement& announcement) {
-    const tunnel::NextHopState state = next_hops_.GetState(announcement.route.next_hop);
-    return std::tuple(
-        state.IsUp(), state.only_translates, announcement.has_link && !state.only_translates,
-        announcement.version, is_congested_ || state.health == PathHealth::kHealthy,
-        announcement.route.next_hop != avoided, announcement.role == RouteRole::kOwner);
+    tunnel::NextHopState state = next_hops_.GetState(announcement.route.next_hop);
+    if (is_congested_ && state.IsUp()) state.health = PathHealth::kHealthy;
+    return std::tuple(state.IsUp(), state.only_translates,
+                      announcement.has_link && !state.only_translates, announcement.version,
+                      state.health, announcement.route.next_hop != avoided,
+                      announcement.role == RouteRole::kOwner);
   };
   const Announcement* best = nullptr;
   for (const Announcement& announcement : slice.announcements) {
