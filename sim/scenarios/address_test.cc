@@ -239,6 +239,20 @@ TEST(AddressTest, GroupAndHomeSettleADisagreementWithoutTheStore) {
   }
 }
 
+TEST(AddressTest, StaleGroupThatIsNotTheHomeGroupLearnsItsTenantFromTheReferrer) {
+  AddressScenario scenario;
+  const Ipv4Address first = scenario.AddAndAllocate();
+  scenario.ConnectFlows(kFirstTenant, 1);  // It keeps the first group in the tenant's record.
+  const Ipv4Address second = scenario.AddAddress();
+  scenario.RunFor(100ms);
+  scenario.FreezeTenants(scenario.GetOwner(scenario.GetGroup(second)));
+  ASSERT_TRUE(scenario.administrator().AllocateAddress(kFirstTenant).ok());
+  ASSERT_TRUE(scenario.administrator().ReleaseAddress(first).ok());
+  scenario.RunFor(100ms);
+  const Flow& flow = scenario.ConnectFlow(scenario.PlaceOnSlice({scenario.GetVm()}, SliceId{3}));
+  EXPECT_EQ(ListAddresses({&flow}), std::set{second});
+}
+
 TEST(AddressTest, OldReferralToASharedSliceOpensNoSessionAfterAnAllocation) {
   AddressScenario scenario;
   FlowSpec spec = scenario.PlaceOnSlice({scenario.GetVm()}, SliceId{3});

@@ -132,6 +132,7 @@ def test_removal_waits_until_another_shard_has_the_counts(start_cluster):
     result = cluster.run("shard", "remove", partner, check=False)
     assert result.returncode == 1 and "could lose usage counts" in result.stderr
     cluster.heal_partitions()
+    cluster.run("shard", "drain", partner, "--wait")  # It is the only spare buddy.
     cluster.run("shard", "remove", partner)
     cluster.crash_node(partner)
     assert read_usage(cluster, 1) == echo.expected
