@@ -37,3 +37,26 @@ While any tenant has a home group, XDP cannot tell that a datagram without a ses
 | | Shared | Dedicated, referred | Dedicated, home group |
 |---|---|---|---|
 | 3,000 flows/s on three busy CPUs, one run each | 42,314 | 26,625 (1.59 times the cost) | 41,464 (1.02) |
+| 20,000 flows/s on 32 idle vCPUs, three alternating pairs, all valid | 74,946; 80,134; 73,588 | Not run | 72,567; 69,844; 71,367 (1.03; 1.15; 1.03) |
+
+The first packet's p99 in those pairs was 2.9, 1.8 and 1.2 ms for dedicated flows, and 2.9, 0.5 and 1.1 ms for shared ones.
+
+`workloads/peak-dedicated.toml` with 100 s of measurement, on the same machine, at 55,400 flows/s. **All three runs were invalid**: the generator was late, and the vCPUs waited 276 to 500 s for the hypervisor.
+
+| | Seed 1 | Seed 3 | Seed 2, with the 5,000 tenants shared |
+|---|---|---|---|
+| The generator's worst delay | 62 ms | 30 ms | 3,659 ms |
+| Dedicated flows | 611,426 | 612,789 | 38,099 |
+| Wrong addresses, broken flows, lost mappings, double bindings | 0 | 0 | 0 |
+| Stall at the crash; at the pause, ms | 28; 44 | 22; 122 | 71; 1,340 |
+| Refused as `overload` | 2,312 | 1,764 | 1,767,163 |
+| Refused as `quota_unavailable` | 0 | 0 | 41,905 |
+| Refused as `buddy_unreachable` | 0 | 1 | 36,015 |
+
+The third run was meant as the control for the stall, but its machine was overloaded, so "the stall is unchanged" is not shown. Its `quota_unavailable` refusals were not traced.
+In the other two, the lost first packets that the report lists came 2 s after `add_shard` began, and those flows then got what appear to be the added shard's addresses. That failed the bound on first packets.
+
+## Not done
+
+- A tenant with addresses in two groups is always referred, and also asks its home group while that has a session of it.
+- No model covers the three rules. Scenarios, mutations and the seeds with addresses do.

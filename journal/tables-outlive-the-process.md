@@ -67,3 +67,10 @@ cluster, like a paused one, until no record names it. Only fatal signals count, 
 - Rate buckets lose their state at a rewrite of the records, which grants at most one burst.
 - A restarted owner takes the first shard whose link comes up as a planned buddy, and then returns to its own: two extra snapshots.
 - An owner that restarts with an unanswered proposal needs etcd.
+
+## Packets that die with the process
+
+A seed lost a ping because it modelled a process's end as a pause, which routers notice only after the heartbeat timeout. A real shard's exit marker is in the next echo, and the simulator now sets it too.
+
+One loss remains, in 1 of 6,000 seeds. The next process does not know when its sessions were committed, so it drops the copy of an unanswered datagram as a new buddy does, and the checker excuses only a new buddy.
+Saving those times needs the table's own commit time in its header. It costs only time, and was not built.
