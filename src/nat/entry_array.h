@@ -140,7 +140,7 @@ class EntryArray {
   // Calls `visit(field_index, scalar)` for each field, and twice for one of over 32 bits.
   [[gnu::always_inline]] static constexpr void VisitScalars(Entry& entry, auto visit) {
     size_t index = 0;
-    const auto visit_field = [&]<typename Field>(Field& field) {
+    const auto visit_field = [&]<typename Field>(Field & field) __attribute__((always_inline)) {
       if constexpr (std::is_same_v<Field, Endpoint>) {
         visit(index++, field.address.value);
         visit(index++, field.port);
@@ -154,7 +154,8 @@ class EntryArray {
         visit(index++, field);
       }
     };
-    entry.VisitFields([&](auto&... fields) { (visit_field(fields), ...); });
+    entry.VisitFields([&](auto&... fields)
+                          __attribute__((always_inline)) { (visit_field(fields), ...); });
   }
 
   static constexpr size_t kFieldCount = [] {

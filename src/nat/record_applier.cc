@@ -74,11 +74,7 @@ void RecordApplier::PrefetchBinding(const Binding& binding) const {
   if (ports.Contains(endpoint)) table_.ports().PrefetchBinding(ports.ToIndex(endpoint));
 }
 
-void RecordApplier::PrefetchEntry(const SessionRecord& record) const {
-  PrefetchBinding(record.binding);
-}
-
-void RecordApplier::PrefetchEntry(const QuarantineRecord& record) const {
+void RecordApplier::PrefetchRelease(const QuarantineRecord& record) const {
   const PortSpace& ports = table_.GetPortSpace();
   const Endpoint endpoint = record.public_endpoint;
   if (ports.Contains(endpoint)) table_.ports().PrefetchQuarantine(ports.ToIndex(endpoint));
@@ -88,8 +84,17 @@ void RecordApplier::PrefetchEntry(const QuarantineRecord& record) const {
 template <typename Entry>
 absl::Status RecordApplier::ApplyEntry(Time now, const EntryArray<Entry>& array) {
   constexpr size_t kPrefetchDistance = 6;
+  if constexpr (std::is_same_v<Entry, SessionRecord>) {
+    for (size_t index = 0; index < array.size(); ++index) {
+      table_.PrefetchVm(array.GetEntry(index).binding.vm);
+    }
+  }
   for (size_t index = 0; index < array.size() + kPrefetchDistance; ++index) {
-    if (index < array.size()) PrefetchEntry(array.GetEntry(index));
+    if constexpr (std::is_same_v<Entry, SessionRecord>) {
+      if (index < array.size()) PrefetchBinding(array.GetEntry(index).binding);
+    } else {
+      if (index < array.size()) PrefetchRelease(array.GetEntry(index));
+    }
     if (index >= kPrefetchDistance) {
       RETURN_IF_ERROR(ApplyEntry(now, array.GetEntry(index - kPrefetchDistance)));
     }

@@ -37,8 +37,7 @@ class RecordApplier {
   absl::StatusOr<Session*> AddSession(Time now, const CreateRecord& record);
   void AwaitAppliedCommit(Session& session);
   void PrefetchBinding(const Binding& binding) const;
-  void PrefetchEntry(const SessionRecord& record) const;
-  void PrefetchEntry(const QuarantineRecord& record) const;
+  void PrefetchRelease(const QuarantineRecord& record) const;
   template <typename Entry>
   absl::Status ApplyEntry(Time now, const EntryArray<Entry>& array);
   absl::Status ApplyEntry(Time now, const CreateRecord& record);

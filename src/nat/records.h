@@ -28,7 +28,7 @@ inline constexpr size_t kMaxEncodedRecordSize = 72;
 
 // Each record's VisitFields() lists its fields in wire order, for both encoding and decoding.
 
-constexpr void VisitNumber(tunnel::ConnectionNumber& number, auto visit) {
+[[gnu::always_inline]] constexpr void VisitNumber(tunnel::ConnectionNumber& number, auto visit) {
   visit(number.move_counter, number.counter_high, number.counter_low);
 }
 
@@ -39,7 +39,7 @@ struct Binding {
   VmId vm{};
   SliceId referrer = kNoReferrer;
 
-  constexpr void VisitFields(auto visit) {
+  [[gnu::always_inline]] constexpr void VisitFields(auto visit) {
     visit(id, public_endpoint, flow.tenant, flow.protocol, flow.inside, flow.remote, vm, referrer);
   }
 };
@@ -56,7 +56,7 @@ struct FlowProgress {
   tunnel::ConnectionNumber connection_number;
   EndReason end_reason = EndReason::kClosed;  // If `has_ended`.
 
-  constexpr void VisitFields(auto visit) {
+  [[gnu::always_inline]] constexpr void VisitFields(auto visit) {
     visit(end_reason, idle_state, last_packet_age, takeover_age, query_count, is_expiring,
           has_ended, is_number_uncommitted);
     VisitNumber(connection_number, visit);
@@ -90,7 +90,7 @@ struct SessionRecord {
   FlowProgress progress;
   Tick age = 0;
 
-  constexpr void VisitFields(auto visit) {
+  [[gnu::always_inline]] constexpr void VisitFields(auto visit) {
     binding.VisitFields(visit);
     progress.VisitFields(visit);
     visit(age);
