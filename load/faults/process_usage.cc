@@ -4,9 +4,12 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <cstdlib>
 #include <ctime>
 #include <filesystem>
 #include <fstream>
+#include <set>
 #include <string>
 
 namespace shardnat::load {
@@ -42,7 +45,24 @@ uint64_t ReadResidentBytes(pid_t pid) {
   uint64_t total_page_count = 0;
   uint64_t resident_page_count = 0;
   std::ifstream(fmt::format("/proc/{}/statm", pid)) >> total_page_count >> resident_page_count;
-  return resident_page_count * getpagesize();
+  int64_t total = static_cast<int64_t>(resident_page_count) * getpagesize();
+  std::set<int64_t> map_ids;
+  std::error_code error;  // The process may exit at any time.
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fdinfo", pid), error);
+       entry != end(entry); entry.increment(error)) {
+    std::ifstream file(entry->path());
+    std::map<std::string, int64_t> fields;
+    for (std::string name, value; file >> name && std::getline(file, value);) {
+      fields[name] = std::strtoll(value.c_str(), nullptr, /*base=*/0);
+    }
+    if (!fields.contains("map_id:") || !map_ids.insert(fields["map_id:"]).second) continue;
+    if (fields["map_type:"] == BPF_MAP_TYPE_RINGBUF) {
+      total -= fields["max_entries:"];  // Its data is mapped twice.
+    } else if ((fields["map_flags:"] & BPF_F_MMAPABLE) == 0) {
+      total += fields["memlock:"];
+    }
+  }
+  return std::max<int64_t>(total, 0);
 }
 
 std::map<std::string, ThreadTimes> ReadThreadTimes(pid_t pid) {

@@ -20,6 +20,7 @@ std::optional<Duration> ReadCpuTime(pid_t pid);
 // The time spent in the BPF programs that `pid` has loaded. On veth they run on the CPU of the
 // packet's sender, so ReadCpuTime() omits them.
 Duration ReadBpfRunTime(pid_t pid);
+// Includes each of its BPF maps once, whether or not the process has mapped it.
 uint64_t ReadResidentBytes(pid_t pid);
 
 struct ThreadTimes {
