@@ -1,5 +1,6 @@
 #include "io/xdp_sender.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <linux/if_ether.h>
 #include <linux/if_packet.h>
@@ -23,10 +24,10 @@ class XdpSenderTest : public os::NetworkNamespaceFixture {
   void SetUp() override {
     NetworkNamespaceFixture::SetUp();
     if (IsSkipped()) return;
-    for (const std::string name : {"first", "second"}) {
-      RunCommand("ip link add " + name + " up numtxqueues 1 numrxqueues 1 type veth peer " + name +
-                 "-peer");
-      RunCommand("ip link set " + name + "-peer up");
+    for (const char* name : {"first", "second"}) {
+      RunCommand(fmt::format(
+          "ip link add {0} up numtxqueues 1 numrxqueues 1 type veth peer {0}-peer", name));
+      RunCommand(fmt::format("ip link set {}-peer up", name));
     }
     first_ = if_nametoindex("first");
     second_ = if_nametoindex("second");

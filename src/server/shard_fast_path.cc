@@ -62,7 +62,12 @@ absl::Status ShardFastPath::Start(Incarnation incarnation) {
 absl::Status ShardFastPath::RefreshNextHops() {
   absl::Status status = uplink_filter_.Refresh();
   status.Update(next_hops_->Refresh());
-  for (DirectOutput& uplink : uplinks_) uplink.RefreshXdpSocket(os::ReadClock()).IgnoreError();
+  return status;
+}
+
+absl::Status ShardFastPath::RefreshXdpSockets() {
+  absl::Status status;
+  for (DirectOutput& uplink : uplinks_) status.Update(uplink.RefreshXdpSocket(os::ReadClock()));
   return status;
 }
 

@@ -35,6 +35,8 @@ class ShardFastPath {
   absl::Status ConnectWorker(Worker& worker, shard::ShardWorker& core);
   // Call it periodically, on one thread. It also refreshes the UplinkFilter.
   absl::Status RefreshNextHops();
+  // Call it after that. See DirectOutput::RefreshXdpSocket().
+  absl::Status RefreshXdpSockets();
   // These four are those of bpf::Attachment.
   void RestoreProgram() { attachment_->Restore(); }
   absl::Status GetProgramStatus() const { return attachment_->GetStatus(); }

@@ -436,6 +436,12 @@ void ShardServer::RunMaintenance() {
     GetEventSink().ReportEvent(
         {Event::Severity::kWarning, "cannot_resolve_next_hops", std::string(status.message())});
   }
+  const absl::Status socket_status = fast_path_->RefreshXdpSockets();
+  if (std::exchange(has_xdp_sockets_, socket_status.ok()) && !socket_status.ok()) {
+    GetEventSink().ReportEvent({Event::Severity::kInfo, "no_xdp_socket",
+                                fmt::format("a worker sends through AF_PACKET, which is slower: {}",
+                                            std::string(socket_status.message()))});
+  }
 }
 
 bool ShardServer::ContinueShutdown(Duration shutdown_duration) {

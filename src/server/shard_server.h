@@ -112,6 +112,7 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   shard::TableIdentity identity_;
   Time resumption_time_ = kNever;  // Until the process has run for long enough with its tables.
   bool is_registered_ = false;
+  bool has_xdp_sockets_ = true;
   bool is_replaced_ = false;
   std::string adapted_timing_;
   absl::Status evacuation_status_ = absl::UnavailableError("not requested");
