@@ -145,6 +145,15 @@ TEST_F(SessionReplicaTest, PacketOrHostOutageCancelsAnAnnouncedExpiry) {
   ExpectExpiryAfter(flow, kSettings.outage_extension);
 }
 
+TEST_F(SessionReplicaTest, BuddyLearnsOfACancelledExpiryAtOnce) {
+  const FlowKey flow = OpenFlow(Protocol::kUdp);
+  AdvanceTime(300s);
+  ASSERT_EQ(buddy_->table().FindByFlow(flow)->mode, SessionMode::kPassToWorker);
+  TrackPacket(flow, Direction::kInbound);
+  ReplicateLog();
+  EXPECT_EQ(buddy_->table().FindByFlow(flow)->mode, SessionMode::kTranslate);
+}
+
 TEST_F(SessionReplicaTest, IcmpErrorDoesNotRefreshTimer) {
   const FlowKey flow = OpenFlow(Protocol::kIcmp, 0);
   AdvanceTime(30s);
