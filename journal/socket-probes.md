@@ -73,12 +73,16 @@ The socket answered it with a RST, after which the VM's conntrack let the SYN-AC
 
 | Option | Result |
 |---|---|
-| Check the entry again just before the write | The probe and the SYN still cross in the guest's queues |
+| Check the entry again just before the write | Needed, but the probe and the SYN still cross in the guest's queues |
 | Drop a SYN while a probe is unanswered | Costs a second on each VM whose firewall is silent |
 | Ask the server first, whose answer the host can consume without a race | A packet to the internet for each abort |
 | **Withhold one SYN-ACK between that RST and the next SYN** | Chosen. Linux repeats the SYN within a few milliseconds. It also covers a server's or a replay's stale segment |
 
-It does not help if the SYN-ACK has passed the host before the guest has answered the probe, which needs a server that is closer than the guest's own delay.
+It does not help if the SYN-ACK has passed the host before the guest has answered the probe. That happened in 1 of 76 runs, because a batch of probes delayed one by 0.2 ms, a whole round trip there.
+With the second check it needs a server that is closer than the guest's own delay, or a preemption of the agent at that moment.
+
+The same runs left a session for `tcp_opening` instead of `tcp_closed` in 3 of about 90. After a lost SYN-ACK both ends' timers fire together, and data overtook the retransmitted SYN,
+which then counted as a pending connect. A SYN that equals the tracked connection's now ends with it.
 
 ## A host that has lost its table
 

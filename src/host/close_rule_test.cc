@@ -589,6 +589,16 @@ TEST_F(CloseRuleTest, LateAcksOfTheDataBeforeAResetDoNotOverruleIt) {
   }
 }
 
+TEST_F(CloseRuleTest, RetransmittedSynThatDataHasOvertakenDelaysNoClose) {
+  Connect();
+  SendFromVm(tcp::kAck, 100, 500, "data");
+  SendFromVm(tcp::kSyn, 99, 0);
+  SendToVm(tcp::kAck, 500, 104);
+  EXPECT_EQ(GetPhase(), kOpen);
+  SendToVm(tcp::kRst, 500, 0);
+  EXPECT_EQ(GetPhase(), kClosed);
+}
+
 TEST_F(CloseRuleTest, OneSynAckIsWithheldBetweenTheResetOfAStaleSegmentAndTheNextSyn) {
   const packet::PacketSpec syn_ack{.tcp_flags = kSynAck, .sequence = 499, .ack = 100};
   for (const bool repeats_syn : {false, true}) {

@@ -251,6 +251,9 @@ void FlowScanner::FlushNotices(Time now) {
 
 void FlowScanner::FlushProbes(Time now) {
   for (const FlowEntry& entry : probed_entries_) {
+    // The tuple may have been reused while earlier probes were sent.
+    const std::optional<FlowSnapshot> current = flows_.FindEntry(entry.id);
+    if (!current || !current->probes.awaits_vm) continue;
     delegate_.SendProbe(now, entry, packet::Direction::kInbound, entry.tcp.GetVmProbe());
     if (!entry.probes.awaits_remote) continue;
     delegate_.SendProbe(now, entry, packet::Direction::kOutbound, entry.tcp.GetRemoteProbe());

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <functional>
 #include <set>
 
 #include "host/flow_importer.h"
@@ -103,6 +104,7 @@ class FlowScannerTest : public testing::Test, FlowScanner::Delegate {
   // The answers to probes. By default the endpoints are silent.
   std::optional<TcpSegment> vm_answer_;
   std::optional<TcpSegment> remote_answer_;
+  std::function<void()> on_probe_ = [] {};
   std::vector<TcpSegment> vm_probes_;
   std::vector<TcpSegment> remote_probes_;
 
@@ -111,6 +113,7 @@ class FlowScannerTest : public testing::Test, FlowScanner::Delegate {
                  const TcpSegment& probe) override {
     const bool is_for_vm = direction == packet::Direction::kInbound;
     (is_for_vm ? vm_probes_ : remote_probes_).push_back(probe);
+    on_probe_();
     const std::optional<TcpSegment>& answer = is_for_vm ? vm_answer_ : remote_answer_;
     if (!answer) return;
     const FlowVerdict verdict =
@@ -297,6 +300,15 @@ TEST_F(FlowScannerTest, VmsAckReplacesTheNumbersOfASegmentWithoutAnEntry) {
   DeliverSegment(kRemoteReset);
   vm_answer_ = kVmReset;
   EXPECT_FALSE(RunFor(50s).empty());
+}
+
+TEST_F(FlowScannerTest, TupleThatIsReusedDuringABatchOfProbesGetsNone) {
+  OpenAndResetConnection();
+  ++inside_port_;
+  OpenAndResetConnection();
+  on_probe_ = [&] { SendSyn(); };
+  RunFor(3s);
+  EXPECT_EQ(vm_probes_.size(), 1);
 }
 
 TEST_F(FlowScannerTest, CloseWithTwoFinsNeedsNoProbe) {

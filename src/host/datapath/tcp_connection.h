@@ -67,7 +67,8 @@ class TcpConnection {
     }
     if (IsClosed() || !has_vm_acked_) *this = {};
     // The handshake's ACK can overtake a retransmission on another CPU.
-    if (!has_syn_ || syn.sequence != syn_sequence_) syn_data_size_ = 0;
+    is_syn_late_ = has_syn_ && syn.sequence == syn_sequence_;
+    if (!is_syn_late_) syn_data_size_ = 0;
     const auto data_size = static_cast<uint16_t>(syn.sequence_end - syn.sequence - 1);
     if (data_size > syn_data_size_) syn_data_size_ = data_size;
     has_syn_ = is_syn_pending_ = true;
@@ -161,7 +162,7 @@ class TcpConnection {
   }
 
   FlowPhase GetPhase() const {
-    if (is_syn_pending_) {
+    if (is_syn_pending_ && !(is_syn_late_ && IsClosed())) {
       return has_vm_acked_ && !IsClosed() ? FlowPhase::kOpen : FlowPhase::kOpening;
     }
     if (IsClosed()) return FlowPhase::kClosed;
@@ -486,6 +487,7 @@ class TcpConnection {
 
   bool has_syn_ : 1 = false;
   bool is_syn_pending_ : 1 = false;
+  bool is_syn_late_ : 1 = false;  // It equals that of the tracked connection, and ends with that.
   // The connecting socket has reset a segment of the tuple's last connection, such as a probe that
   // crossed its SYN. A conntrack in the VM then counts the connection as closed until the SYN is
   // repeated, which Linux does at once. An earlier SYN-ACK would open a connection that it resets.
