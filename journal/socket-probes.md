@@ -111,9 +111,10 @@ A model tester's workload, on four VMs: plain, lossy, masquerading, and behind a
 
 | Seed | Connections | Leftovers | Failed connections |
 |---|---|---|---|
-| 1, before the last three sections' changes | 1,001,000 | 0 after 61 s | 2 |
+| 1, before the changes of the last three sections | 1,001,000 | 0 after 61 s | 2 |
 | 2 | 1,045,000 | 1 after 129 s. Its server's socket was still in the listener's queue, which the script now closes | 9 |
 | 3 | 1,015,000 | 0 after 183 s. The tenants' counts equal the 3,223 sessions, and all 3,200 live connections deliver | 7 |
+| 4 | 1,041,000 | 0 after 182 s, with the same checks | 4 |
 
 So the two untraced leftovers did not recur. Three of the failed connections were traced: a replayed handshake ACK had opened an empty connection at a server with SYN cookies,
 and the script's thread waited on that one. All were on those two servers.
