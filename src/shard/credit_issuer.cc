@@ -40,8 +40,8 @@ std::span<const CreditIssuer::Packet* const> CreditIssuer::TakeBatch(Time now,
   batch_.clear();
   const size_t max_count = input_state == InputState::kDrained ? kBatchSize : kMinBatchSize;
   size_t count = 0;
-  for (size_t discarded_count = 0;
-       count < max_count && discarded_count < kMaxDiscardsPerBatch && !queue_.IsEmpty();) {
+  size_t discarded_count = 0;
+  while (count < max_count && discarded_count < kMaxDiscardsPerBatch && !queue_.IsEmpty()) {
     const Packet& packet = queue_.TakePacket();
     entry_.credits.ReturnCredit(packet.tenant);
     if (packet.datagram.empty()) {
@@ -64,15 +64,15 @@ std::span<const CreditIssuer::Packet* const> CreditIssuer::TakeBatch(Time now,
       ++count;
     }
   }
-  if (count == max_count) {
-    UpdateLimit(now, count);
+  if (count == max_count || discarded_count > 0) {
+    UpdateLimit(now, count, discarded_count);
   } else if (queue_.IsEmpty() && std::exchange(backlog_start_time_, kNever) != kNever) {
     entry_.credits.SetLimit(AdmissionCredits::kMaxLimit);
   }
   return batch_;
 }
 
-void CreditIssuer::UpdateLimit(Time now, size_t batch_size) {
+void CreditIssuer::UpdateLimit(Time now, size_t batch_size, size_t discarded_count) {
   if (backlog_start_time_ == kNever) {
     backlog_start_time_ = sample_start_time_ = now;
     sample_count_ = 0;
@@ -84,8 +84,9 @@ void CreditIssuer::UpdateLimit(Time now, size_t batch_size) {
     const int64_t target = queue_time * static_cast<int64_t>(sample_count_) / sample_duration;
     // The limit falls more slowly than the queue can, so that no tenant finds all credits taken.
     AdmissionCredits& credits = entry_.credits;
-    const int64_t minimum = std::min(credits.GetLimit() - static_cast<int64_t>(batch_size / 2),
-                                     2 * int64_t{credits.GetTakenCount()});
+    const auto max_decrease = static_cast<int64_t>(batch_size / 2 + discarded_count);
+    const int64_t minimum =
+        std::min(credits.GetLimit() - max_decrease, 2 * int64_t{credits.GetTakenCount()});
     credits.SetLimit(std::min<int64_t>(std::max(target, minimum), AdmissionCredits::kMaxLimit));
   }
   if (sample_duration > kMaxSampleDuration) {

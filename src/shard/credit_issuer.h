@@ -49,7 +49,7 @@ class CreditIssuer {
   // A long `wait_time` shows that the worker has slowed down since it issued the packet's credit.
   // It then refuses the tenants that hold the most, so that it commits no flow too late.
   bool IsRevoked(TenantId tenant, Duration wait_time);
-  void UpdateLimit(Time now, size_t batch_size);
+  void UpdateLimit(Time now, size_t batch_size, size_t discarded_count);
   void CountRefusals(TenantId tenant, uint64_t count);
 
   fastpath::AdmissionEntry& entry_;
@@ -57,7 +57,7 @@ class CreditIssuer {
   FirstPacketQueue queue_;  // A borrowed credit has an empty datagram, and no arrival time.
   std::vector<const Packet*> batch_;
 
-  Time backlog_start_time_ = kNever;  // Every batch since then has been full.
+  Time backlog_start_time_ = kNever;  // Every batch since then has been full or had discards.
   // The batches of the backlog since `sample_start_time_` have had `sample_count_` packets.
   Time sample_start_time_;
   size_t sample_count_ = 0;

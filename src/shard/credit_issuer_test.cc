@@ -82,6 +82,19 @@ TEST_F(CreditIssuerTest, SlowWorkerAdmitsAgainAfterItsWholeQueueHasExpired) {
   EXPECT_GT(admitted_count, 700);  // Of 8 in each batch.
 }
 
+TEST_F(CreditIssuerTest, SlowWorkerLeavesTheRefusalsToTheFastPath) {
+  const auto run_slow_flood = [&] {
+    for (int count = 0; count < 30; ++count, now_ += 100ms) {
+      for (int sent_count = 0; sent_count < 400 && TrySendPacket(kTenant);) ++sent_count;
+      TakeBatch(InputState::kBacklogged);
+    }
+  };
+  run_slow_flood();
+  const uint64_t revoked_count = issuer_.total_refusal_count();
+  run_slow_flood();
+  EXPECT_EQ(issuer_.total_refusal_count(), revoked_count);
+}
+
 TEST_F(CreditIssuerTest, QuietTenantWaitsForOneTurnBehindAFlood) {
   RunFlood(2s, InputState::kDrained);
   ASSERT_TRUE(TrySendPacket(kQuietTenant));
