@@ -9,8 +9,9 @@ namespace {
 // An account keeps at most two unused blocks, so all together keep at most half of the free quota.
 constexpr uint64_t kMinFreeBlocksPerSlice = 4;
 
-// How often a new ledger asks a slice before it proceeds without it. This outlasts a failover.
-constexpr uint64_t kSilentSliceRetransmissionCount = 8;
+// For how many of the shortest retransmission intervals a new ledger asks a slice before it
+// proceeds without it. This outlasts a failover.
+constexpr uint64_t kSilentSliceIntervalCount = 8;
 
 uint64_t SubtractSaturating(uint64_t left, uint64_t right) { return left - std::min(left, right); }
 
@@ -61,8 +62,9 @@ void Ledger::HandleReport(SliceId slice, const Report& report) {
   member = {.report = report, .limit = report.limit, .is_limit_known = true};
 }
 
-bool Ledger::IssueGrants(bool is_retransmission, Outbox& outbox) {
-  if (is_retransmission) ++retransmission_count_;
+bool Ledger::IssueGrants(uint64_t waited_interval_count, Outbox& outbox) {
+  const bool is_retransmission = waited_interval_count > 0;
+  waited_interval_count_ += waited_interval_count;
   if (!is_granting_ && ShouldStartGranting()) {
     is_granting_ = true;
     for (auto& [slice, member] : members_) member.needs_grant |= member.report.block_size > 0;
@@ -103,7 +105,7 @@ bool Ledger::ShouldStartGranting() const {
     has_waiting_packet |= member.report.waiting_count > 0;
   }
   return !has_silent_slice ||
-         (has_waiting_packet && retransmission_count_ >= kSilentSliceRetransmissionCount);
+         (has_waiting_packet && waited_interval_count_ >= kSilentSliceIntervalCount);
 }
 
 // A silent slice holds no more sessions than it has ports, and none of the quota that an earlier

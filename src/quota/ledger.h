@@ -29,9 +29,10 @@ class Ledger {
 
   void HandleReport(SliceId slice, const Report& report);
 
-  // Decides and adds to `outbox` the Grants that are due. With `is_retransmission`, repeats those
-  // that are unanswered. Returns whether any is unanswered.
-  bool IssueGrants(bool is_retransmission, Outbox& outbox);
+  // Decides and adds to `outbox` the Grants that are due, and returns whether any is unanswered. A
+  // retransmission repeats those, and passes the shortest intervals that it has waited instead of
+  // 0.
+  bool IssueGrants(uint64_t waited_interval_count, Outbox& outbox);
 
  private:
   struct Member {
@@ -63,7 +64,7 @@ class Ledger {
   uint32_t cap_;
   uint64_t block_size_ = 0;
   bool is_granting_ = false;
-  uint64_t retransmission_count_ = 0;
+  uint64_t waited_interval_count_ = 0;
   uint64_t inherited_limit_sum_ = 0;  // Of the slices' first Reports.
   // A first Report had a block, so an earlier ledger kept the sum of all limits within the cap.
   bool has_inherited_block_ = false;

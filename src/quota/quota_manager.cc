@@ -306,10 +306,10 @@ void QuotaManager::SendDueEntries(Time now) {
   }
 }
 
-// An answer takes a round trip to the ledger, and may wait for a commit at each end.
+// The round trip to the buddy stands for that to a ledger, which is not measured.
 Duration QuotaManager::GetRetransmissionInterval() const {
   return std::max(settings_.retransmission_interval,
-                  std::min(3 * log_.GetRoundTripTime(), kMaxRetransmissionInterval));
+                  std::min(2 * log_.GetRoundTripTime(), kMaxRetransmissionInterval));
 }
 
 Time QuotaManager::GetPacedDeadline() const {
@@ -334,7 +334,7 @@ void QuotaManager::SendPacedEntries(Time now) {
     }
   }
   next_paced_time_ =
-      now + Duration(GetRetransmissionInterval() * total_count / kPacedEntriesPerInterval);
+      now + Duration(settings_.retransmission_interval * total_count / kPacedEntriesPerInterval);
 }
 
 void QuotaManager::SendReport(Time now, const Report& report) {
@@ -368,7 +368,8 @@ size_t QuotaManager::SendGrants(Time now, TenantId id, bool is_retransmission) {
   const auto ledger = ledgers_.find(id);
   if (ledger == ledgers_.end()) return 0;
   const size_t old_count = outbox_.GetEntryCount();
-  if (ledger->second.IssueGrants(is_retransmission, outbox_)) {
+  const Duration wait_time = is_retransmission ? GetRetransmissionInterval() : 0s;
+  if (ledger->second.IssueGrants(wait_time / settings_.retransmission_interval, outbox_)) {
     unanswered_ledgers_.PushTenant(id, now + GetRetransmissionInterval());
   }
   return outbox_.GetEntryCount() - old_count;

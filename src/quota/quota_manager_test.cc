@@ -439,7 +439,7 @@ TEST(QuotaManagerTest, MovedLedgerHasExactlyTheRemainingTokensAfterALostMessage)
 }
 
 TEST(QuotaManagerTest, SlowLogSpacesTheRetransmissionsOfAReport) {
-  for (const auto& [round_trip_time, expected_count] : {std::pair(1ms, 48), std::pair(100ms, 4)}) {
+  for (const auto& [round_trip_time, expected_count] : {std::pair(1ms, 48), std::pair(100ms, 6)}) {
     Cluster cluster(2);
     cluster.SetLimits({.session_cap = 100'000});
     const size_t index = cluster.GetLedgerIndex() + 1;
