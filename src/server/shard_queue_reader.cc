@@ -44,18 +44,28 @@ ShardQueueReader::Result ShardQueueReader::Read(Time& now) {
 }
 
 InputState ShardQueueReader::ReadQueue(Time& now) {
-  // A slow worker stops when `now` advances, and so returns to its sockets before acks time out.
   const Time start_time = now;
-  for (size_t count = 0; count < kMaxRecordsPerRead && now == start_time;) {
+  bool has_skipped_notices = false;
+  for (size_t count = 0; count < kMaxRecordsPerRead; count += kRecordsPerBatch) {
     const bpf::WorkerQueue::Batch& batch = queue_.ReadBatch(kRecordsPerBatch);
-    if (batch.bodies.empty()) return InputState::kDrained;
-    core_.ReceiveFromFastPath(
-        now, [&](Time, shard::DataPath& path) { path.PrefetchDatagrams(batch.bodies); });
-    for (size_t index = 0; index < batch.bodies.size(); ++index) {
-      HandleRecord(now, batch.headers[index], batch.bodies[index]);
+    // A slow worker must return to its sockets before acks time out, and must not leave packets and
+    // quota messages behind a backlog. Most of that is close notices, which hosts repeat.
+    const bool is_late = now != start_time;
+    core_.ReceiveFromFastPath(now, [&](Time, shard::DataPath& path) {
+      if (!is_late && !batch.bodies.empty()) path.PrefetchDatagrams(batch.bodies);
+      for (size_t index = 0; index < batch.bodies.size(); ++index) {
+        const bpf::RecordHeader& header = batch.headers[index];
+        if (is_late && header.type == bpf::RecordType::kDatagram &&
+            path.TrySkipCloseNotices(batch.bodies[index])) {
+          has_skipped_notices = true;
+        } else {
+          HandleRecord(now, header, batch.bodies[index]);
+        }
+      }
+    });
+    if (batch.bodies.size() < kRecordsPerBatch) {
+      return has_skipped_notices ? InputState::kPrimaryDrained : InputState::kDrained;
     }
-    if (batch.bodies.size() < kRecordsPerBatch) return InputState::kDrained;
-    count += batch.bodies.size();
   }
   return InputState::kPrimaryDrained;
 }

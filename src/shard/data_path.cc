@@ -135,6 +135,14 @@ void DataPath::HandleFirstPacket(Time now, Time arrival_time, Bytes datagram) {
   credits_.QueuePacket(header->attachment.tenant, arrival_time, datagram);
 }
 
+bool DataPath::TrySkipCloseNotices(Bytes datagram) {
+  const auto header = tunnel::ReadHeader<tunnel::AttachedHeader>(datagram);
+  const bool has_notices = header && header->hop.type == tunnel::Type::kHostMessage &&
+                           header->stamp.message_type == tunnel::MessageType::kCloseNotices;
+  if (has_notices) drops_.Add(ShardDrop::kCloseNoticesSkipped);
+  return has_notices;
+}
+
 void DataPath::HandlePlainPacket(Time arrival_time, Bytes packet) {
   last_arrival_time_ = arrival_time;
   const SliceId slice = fastpath::TableReader(tables_, tables_.shard())

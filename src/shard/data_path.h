@@ -56,6 +56,8 @@ class DataPath {
   void PrefetchDatagrams(std::span<const Bytes> datagrams) const;
   // These take what the fast path has left to this worker.
   void HandleDatagram(Time now, Time arrival_time, Bytes datagram);
+  // Returns whether `datagram` has close notices, and then counts it as dropped.
+  bool TrySkipCloseNotices(Bytes datagram);
   // Only for the reader of ReadFirstPackets(). The fast path has authenticated `datagram`.
   void HandleFirstPacket(Time now, Time arrival_time, Bytes datagram);
   void HandlePlainPacket(Time arrival_time, Bytes packet);

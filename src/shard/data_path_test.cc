@@ -165,6 +165,22 @@ TEST_F(DataPathTest, HostMessageFromAClockThatWasSetBackGetsTheEarlierClock) {
               earlier_clock, 2);
 }
 
+TEST_F(DataPathTest, OnlyCloseNoticesAreSkippedAndCounted) {
+  const auto build_message = [&](tunnel::MessageType type) {
+    tunnel::Buffer datagram;
+    tunnel::AppendAttachedDatagram(tunnel::Type::kHostMessage, {.stamp = {.message_type = type}},
+                                   flow_.GetLocation().key, {}, datagram);
+    return datagram;
+  };
+  EXPECT_TRUE(worker_.path.TrySkipCloseNotices(build_message(tunnel::MessageType::kCloseNotices)));
+  EXPECT_FALSE(worker_.path.TrySkipCloseNotices(build_message(tunnel::MessageType::kPathEcho)));
+  EXPECT_FALSE(worker_.path.TrySkipCloseNotices(BuildOutbound(flow_)));
+  EXPECT_FALSE(worker_.path.TrySkipCloseNotices({}));
+  ShardStatus status;
+  worker_.path.AddToStatus(status);
+  EXPECT_EQ(status.drops.at("close_notices_skipped"), 1);
+}
+
 TEST_F(DataPathTest, CapturedSliceMessageGoesStaleAlsoAfterItsSenderRestarts) {
   const auto build_message = [&](uint32_t sender, Time send_time) {
     tunnel::Buffer datagram;

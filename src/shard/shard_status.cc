@@ -15,7 +15,7 @@ std::string_view GetName(ShardDrop drop) {
   constexpr auto kNames = std::to_array<std::string_view>(
       {"forbidden_frame", "unknown_slice", "hold_queue_full", "hold_timeout", "relay_limit",
        "no_router", "malformed_datagram", "unauthentic_datagram", "superseded_attachment",
-       "blocked_destination", "stale_packet", "unknown_vm"});
+       "blocked_destination", "stale_packet", "unknown_vm", "close_notices_skipped"});
   static_assert(kNames.size() == ToNumber(ShardDrop::kCount));
   return kNames[ToNumber(drop)];
 }

@@ -35,6 +35,7 @@ enum class ShardDrop : uint8_t {
   kBlockedDestination,
   kStalePacket,
   kUnknownVm,
+  kCloseNoticesSkipped,
   kCount,
 };
 std::string_view GetName(ShardDrop drop);
