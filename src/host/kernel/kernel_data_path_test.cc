@@ -536,16 +536,18 @@ TEST_F(HostDevicesTest, ProgramsDecideAsTheNativeDataPathDoes) {
       EXPECT_EQ(describe(actual), describe(output.datagrams.at(0))) << index;
       continue;
     }
-    // The sentinel follows on the same path, and shows that the kernel has finished.
+    // The sentinel shows that the kernel has finished. It can overtake a segment that GRO holds.
     const PacketBuffer sentinel = BuildInbound({.protocol = Protocol::kUdp, .payload = "sentinel"});
     output.packet_count = 0;
     for (const Buffer& datagram : {bytes, MakeDatagram(sentinel)}) {
       SendToHost(datagram);
       native.ForwardDatagram(os::ReadClock(), kRouter, datagram);
     }
-    for (size_t count = 1; count <= output.packet_count; ++count) {
-      EXPECT_EQ(ReceiveAtVm() == sentinel, count == output.packet_count) << index;
+    int sentinel_count = 0;
+    for (size_t count = 0; count < output.packet_count; ++count) {
+      sentinel_count += ReceiveAtVm() == sentinel ? 1 : 0;
     }
+    EXPECT_EQ(sentinel_count, 1) << index;
   }
   EXPECT_EQ(agent_->GetStatus().drops, native_agent->GetStatus().drops);
   EXPECT_EQ(agent_->GetStatus().counters, native_agent->GetStatus().counters);
