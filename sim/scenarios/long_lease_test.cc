@@ -91,7 +91,9 @@ TEST(LongLeaseTest, FlowsContinueForAnHourWithoutTheStoreAndEitherReplica) {
 }
 
 TEST(LongLeaseTest, FlowThatOnlyADeposedOwnerServesKeepsItsPort) {
-  LeaseScenario sim(MakeOptions(/*port_count=*/1));
+  Options options = MakeOptions(/*port_count=*/1);
+  options.shard.slice.nat.timeouts.udp = 4s;
+  LeaseScenario sim(options);
   const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kUdp));
   const Network::RuleId cut = sim.DeposeUnawareOwner();
   sim.ExpectOutboundTraffic(flow, kShortExpiryTime);
@@ -110,6 +112,8 @@ TEST(LongLeaseTest, FlowThatOnlyADeposedOwnerServesKeepsItsPort) {
 TEST(LongLeaseTest, DormantSessionLeavesTheCapAndReturnsToItWithoutARefusal) {
   Options options = MakeOptions();
   options.shard.slice.nat.timeouts.tcp_established = 1h;
+  // The next owner of a failback would count the sessions anew.
+  options.shard.replication.hold_down = options.shard.replication.max_hold_down = 1h;
   LeaseScenario sim(options);
   sim.administrator().SetTenantSettings(kTenant, {.session_cap = 1});
   sim.RunFor(500ms);
