@@ -57,6 +57,7 @@ This departs from the starting design, in which timers always restart and no est
 
 - **Skipping the checkpoint of a UDP packet in the same 100 ms tick as the previous one.** The replicas' ticks have
   different phases, so after a handoff 4 of 1,200 seeds expired a flow up to 100 ms early.
+  Skipping it only in the tick of the Create did the same (seed 5000000515), so the buddy now dates that packet one tick later.
 - **No backpressure.** With a buddy of low bandwidth, checkpoints displaced new flows. Now one batch is in flight at a
   time, and a backlog waits four commit delays between batches.
 - **A handoff that now nearly always has records to flush** exposed an older delay. If the next owner crashed meanwhile,

@@ -147,6 +147,7 @@ absl::Status RecordApplier::ApplyEntry(Time now, const CreateRecord& record) {
   }
   ASSIGN_OR_RETURN(Session* const added, AddSession(now, record));
   Session& session = *added;
+  ++session.last_packet_tick;  // The Create stands for its owner's whole tick, which may end later.
   AwaitAppliedCommit(session);
   table_.PublishSession(session);
   table_.ReportFlowEvent(now, FlowEvent::Kind::kCreated, session);

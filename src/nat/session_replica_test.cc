@@ -190,6 +190,22 @@ TEST_F(SessionReplicaTest, HandoffKeepsTheIdleTime) {
   ExpectExpiryAfter(flow, 50s);
 }
 
+TEST_F(SessionReplicaTest, HandoffKeepsAPacketFromTheTickOfTheCreate) {
+  FlowKey flow = MakeExampleFlow(1, 1, {packet::kExampleServer.address, 443});
+  flow.protocol = Protocol::kUdp;
+  // On the buddy's clock, that tick starts 1 ms before the end of one.
+  owner_->logger().Create(now_ + 1ms, flow, VmId{1});
+  owner_->SendRecords(now_, *buddy_);
+  now_ += 100ms;
+  owner_->CommitLog(now_);
+  TrackPacket(flow, Direction::kOutbound);
+  HandOff();
+  const Time end_time = now_ + 300s - 2ms;
+  EXPECT_GE(
+      owner_->table().clock().ToTime(owner_->table().lifetimes().GetExpiryTick(*FindSession(flow))),
+      end_time);
+}
+
 TEST_F(SessionReplicaTest, HandoffKeepsTheExtensionByAnEarlierTakeover) {
   const FlowKey flow = OpenFlow(Protocol::kUdp);
   AdvanceTime(100s);
