@@ -56,6 +56,7 @@ A held session's timer fires every 10 s. Firing all timers at a return would be 
 | `ownership.pml` | An owner logs a session's end, is deposed by a buddy that lacks it, and takes over again. "One lease after the end" is then too early. The wait restarts at such a takeover |
 | Seed 4000000834 | The cancellation of an announced expiry waited for a checkpoint, up to 1 s. If the owner and etcd were lost meanwhile, the buddy dropped the flow for good |
 | Seed 3000000062 | Each restart of the owner delayed an ended session's Delete, even with no former replica |
+| Seed 4000001087 | A former replica that had reset the slice waited for its own lease |
 | A review | The lease's end had a second job: routers then preferred another path, and a buddy with traffic took over. Routes now say whether the replica was confirmed in the last 10 s |
 | The same | The flow log derived a buddy's confirmation time from its lease's end. After a handoff that was 56 s in the future, so `whois` could have called a bound port unbound. Grants now carry the time |
 

@@ -66,9 +66,11 @@ Time FormerReplicas::Poll(Time now, const store::SliceRecord& record) {
   for (auto& [entry, lease] : leases_) {
     if (now >= lease.end_time) EndLease(now, lease);
     if (!lease.has_ended && now >= lease.next_query_time) {
-      const bool is_own_removed = entry.replica == context_.self && entry.slice != record.id;
-      if (IsDisabled(entry) ||
-          (is_own_removed && !context_.environment.MayTranslate(entry.slice))) {
+      // This replica is listed if it has since reset the slice, which has discarded its table.
+      const bool is_own_ended =
+          entry.replica == context_.self &&
+          (entry.slice == record.id || !context_.environment.MayTranslate(entry.slice));
+      if (is_own_ended || IsDisabled(entry)) {
         EndLease(now, lease);
         continue;
       }

@@ -90,6 +90,18 @@ TEST_F(FormerReplicasTest, RegistrationReturnsNothingBeforeTheProcessRuns) {
   EXPECT_FALSE(RunUntil(600ms, [&] { return !IsWaiting(kShardA); }));
 }
 
+TEST_F(FormerReplicasTest, FormerReplicaThatResetsTheSliceDoesNotWaitForItself) {
+  ReplaceSilentBuddy();
+  for (const int shard : {kShardA, kShardD}) {
+    CrashShard(shard);
+    StartShard(shard);
+  }
+  WriteRecord(store::MakeResetRecord(GetStoredRecord(), GetReplicaId(kShardB)));
+  GetFaults(kShardB).is_paused = false;
+  ASSERT_TRUE(RunUntil(1s, [&] { return IsTranslating(kShardB); }));
+  EXPECT_TRUE(RunUntil(500ms, [&] { return !IsWaiting(kShardB); }));
+}
+
 TEST_F(FormerReplicasTest, ReturnSurvivesAHandoffAfterTheShardHasStopped) {
   SetIntent(kShardB, store::Membership::kDraining);
   ASSERT_TRUE(RunUntilProtected(kShardA, kShardC));
