@@ -63,6 +63,51 @@ Single runs on three CPUs of a busy machine, in a local cluster. Speed has not b
 
 So connections gain 1.8 times, and a single stream nothing.
 
+## CPU time
+
+`scripts/bench host`, three runs that alternate with 0.6.0's, on 32 idle vCPUs. One CPU polls the host's two links every 1 ms and runs the agent. The time is all that a spinner loses there.
+
+| us for a mixed packet | 50,000/s | 200,000/s | Each further packet |
+|---|---|---|---|
+| 0.6.0, routed to its TUN device | 8.5, 8.6, 8.5 | 4.3, 4.5, 4.2 | 2.9 |
+| The kernel's path, attached likewise | 5.6, 5.8, 5.8 | 3.0, 2.9, 3.0 | 2.0 |
+| The kernel's path with `--tap` | 4.2, 5.0, 4.2 | 1.9, 1.9, 2.1 | 1.1 |
+| A VXLAN host, which checks and signs nothing | 4.2, 5.6, 4.3 | 2.2, 1.7, 2.3 | 1.5 |
+
+That is 0.49, 0.44 and 0.38 of 0.6.0's, against a target of a third. **What stands in the way is the kernel's own cost:** the plain VXLAN host needs as much, and polling alone takes 15% of a CPU.
+In a profile on a busy machine the programs took 38% of the host's time, a fifth of that to make room for the outer headers. The batches of 1 ms favor 0.6.0, whose wakeups they spread.
+Each build ran its own local cluster, and only the newer one gives the host's interface a qdisc. With polls every 100 us, timer interrupts took half of the CPU, and hid the difference.
+
+| CPUs that send for one VM | 1 | 4 | 16 |
+|---|---|---|---|
+| Packets/s, with the switch dropping them | 168k, 145k, 154k | 607k, 543k, 586k | 2.12M, 1.90M, 1.94M |
+
+The whole path in both directions grew 13.6 times on 16 CPUs, in one run. The outbound program's share rose from 4.2% to 5.5%, probably for the copy ring's position, the round's count and the VM's limit, which all CPUs write.
+Counters and rings for each CPU were not built.
+
+A bucket for two entries instead of eight lowered that program's share of a flooding CPU from 23.8% and 24.3% to 20.2% and 22.2%, with a half-full table on a busy machine. It costs 3 MB.
+
+**Memory** stays at about 350 MB. Chunks that the agent adds, as in a shard, would stop new flows while it is down: one VM may fill half of the table in 20 s.
+
+## Floods
+
+One VM sends 500,000 packets/s. Another tenant's VM on its host runs established, new and fragmented UDP flows, and wrk. It lost nothing in these runs.
+
+| Flood | Runs | The neighbor's p99 in ms: established | New | Fragmented |
+|---|---|---|---|---|
+| UDP on 256 flows | 2 | 1.5, 0.1 | 1.2, 1.4 | 1.1, 3.1 |
+| UDP, each a new flow | 1 | 0.1 | 1.0 | 2.9 |
+| SYNs | 1 | 0.2 | 5.1 | 6.6 |
+| ACKs without a session, which reach the workers | 1 | 1.4 | 30 | 40 |
+| Oversize UDP, which reaches the agent | 1 | 0.2 | 1.3 | 129 |
+
+Two floods did cost the neighbor packets at first.
+
+- **Oversize datagrams** filled half of the agent's queue, from where each VM had 250 KB/s. The neighbor lost 3,520 of 4,000 fragmented datagrams. A VM may now use no more than remains free.
+  Each event carries its VM's running count, so a killed agent leaks no share. Test: `FloodForTheAgentCostsAnotherVmNoPacket`.
+- **New UDP flows filled the shards' tables after 35 s**, and every tenant was refused. Only ports have fair shares. The default table holds two sessions for each port, so ports run out first, but the local cluster halved it.
+  It no longer does, and the neighbor lost nothing after 90 s of that flood, at 479,000 packets/s on a busy machine. **Still open:** after a shard's failure, or with more than 128 addresses on a shard, a tenant without a cap can fill the tables first. That follows from the sizes, and was not run.
+
 ## Wrong guesses
 
 - That only the usual layout of TCP options needs parsing. A test had timestamps and SACK without padding; a `bpf_loop` handles any layout.

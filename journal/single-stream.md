@@ -1,9 +1,54 @@
 # One TCP stream
 
-The target is the rate of the same iperf3 stream through Linux NAT, each way. **It is missed, and in the local cluster the XDP data path
-is slower than version 0.3.0's user-space router.**
+The target is 0.9 of the rate of the same iperf3 stream through Linux NAT behind links that segment. **It is missed at 0.41 to 0.48, and the local cluster's network is what stands in the way.**
 
-## With XDP
+## With the host in the kernel
+
+One profile of each direction on 32 idle vCPUs with Linux 6.18. Each sample counts for the innermost stage on its stack. A segment takes about 6.3 us of 1.2 CPUs.
+
+| Percent of the stream's CPU time | Out | In | Whose |
+|---|---|---|---|
+| The host's programs | 2.9 | 5.8 | The product's |
+| The router's | 6.1 | 7.1 | The product's |
+| The shard's | 9.2 | 8.9 | The product's |
+| veth's copy of each segment into a new page | 9.9 | 11.7 | The cluster's |
+| Rings, redirects, the switch and softirqs | 31.7 | 27.3 | The cluster's |
+| Segmentation, GRO and routing | 11.1 | 10.5 | The peer's too |
+| The endpoints | 28.6 | 28.0 | The peer's too |
+
+The sender's CPU runs nearly all of it. With programs that cost nothing, the rate would be about 2.7 Gbit/s, against the target's 4.0 to 4.6.
+So the benchmark gained a control: Linux NAT on a shard's machine, behind the same switch and border router. It has no router's hop and no XDP program, but it segments twice.
+
+| Median of three alternating runs | shardnat | Peer | With single packets | In the cluster |
+|---|---|---|---|---|
+| Out, Gbit/s | 2.13 | 9.48 | 4.48 | 2.21 |
+| In | 2.11 | 9.54 | 5.10 | 2.57 |
+| Out, with RPS | 2.39 | 7.00 | 6.59 | 2.72 |
+| In, with RPS | 2.57 | 7.84 | 5.85 | 2.83 |
+| Connections/s | 10.7k | 11.1k | 10.5k | 8.6k |
+| The same with RPS | 15.2k | 15.9k | 16.3k | 15.7k |
+| Ping, us | 138 | 55 | 38 | 53 |
+| UDP round trip, us | 174 | 84 | 95 | 109 |
+
+The plain peer's connections/s were 13.8k, 11.1k and 11.1k, and 13.2k on another VM, so shardnat's 0.96 of it is no gain. Of nginx's CPU, 14% runs shardnat's programs and 30% the cluster's links.
+
+**The rig's changes, apart from the product's.** RPS on the first device behind each endpoint moves the path off the sender's CPU, for all four sides. The table has its gain.
+The VM is now attached by a veth pair, as the peer's is, and not by a TUN device; the rates did not change. The product's stream did not get faster.
+
+**Reordering is the cluster's.** TCP sends from its own thread and from the CPU that brings its ACKs, and each of those runs the whole path. The peers retransmit for the same reason.
+With RPS a flow stays on one CPU, and no side retransmitted in 24 streams. RPS first exposed a real loss: a host's segments overflowed the switch port's ring, so hosts now have the ports' queues too.
+
+**An estimate for separate machines.** The slowest program, the shard's, takes 0.6 us a segment, which would allow 18 Gbit/s. A host's receive path adds about as much for socket buffers and GRO. No NIC has confirmed this.
+
+## The idle round trip
+
+A trace showed that a ping went through the shard's worker in both directions. XDP now translates echoes, and the round trip fell from 290 us (270 to 410, on another VM) to 138 (82 to 159).
+An echo with a code other than 0 still goes to the worker. The simulator's scenarios use those as packets that need one, and its seeds send both kinds.
+
+What remains is mostly cold caches: a UDP round trip takes 43 us at 5,000 a second, and 171 at 200. The wakeups of the router's worker and the agent, which start their probes, took 15% in one profile on a busy machine.
+A wrong guess was that those threads preempt the client: on other CPUs than the client's, they left it at 170 us. A router that probed on after its last datagram would save the wakeup only for a benchmark's spacing; not built.
+
+## With XDP and the agent in user space
 
 | 32 vCPUs, MTU 1,500 | Out, Gbit/s | In, Gbit/s | CPUs | wrk, connections/s |
 |---|---|---|---|---|

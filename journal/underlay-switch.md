@@ -35,7 +35,7 @@ retransmissions in two runs, the VM reported 1,197 as duplicates, and no device 
 |---|---|
 | GRO on both ends, set once both are up | A device without a program has no NAPI, and discards its peer's frames |
 | No transmit offloads to and from a shard or router | A program gets partial checksums |
-| A pfifo for each queue towards a shard or router | The segments of several large packets overflow the ring. On the bridge, four streams retransmitted 11,095 to 16,936 segments without it, and 143 to 185 with it. Linux 6.1's veth never stops its queue, so there it has no effect. |
+| A pfifo for each queue towards a shard or router, and from a host | The segments of several large packets overflow the ring. On the bridge, four streams retransmitted 11,095 to 16,936 segments without it, and 143 to 185 with it. Linux 6.1's veth never stops its queue, so there it has no effect. |
 
 ## Faults
 
