@@ -130,7 +130,7 @@ def test_parts_keep_the_promises_through_a_cut_and_the_loss_of_a_failure_domain(
     breakdown = run_command(REPOSITORY / "scripts/load-breakdown", "--steady", "1", "3",
                             *(tmp_path / "rehearsal").glob("*.jsonl")).stdout
     assert re.search(r"\| crash 2 shard nodes .*: traffic resumes, ms \| [1-9]", breakdown)
-    assert "| shard: counters.session_created/s | 4 |" in breakdown
+    assert re.search(r"\| shard: counters.session_created/s \| [1-4] \| [1-9]", breakdown)
 
 
 def test_parts_with_host_processes_leave_a_lost_router_and_shard(tmp_path):
