@@ -26,6 +26,16 @@ Two routers bound that at 667 probes a second for each host, so the runs with 8 
 
 The same run showed 12 of 16 routers as impaired by some slow route, and all hosts prefer the other four. A host now ignores unhealthy routes below an eighth of a router's, which the detour carries.
 
+## Slow paths at scale
+
+[The first full-size run](where-the-time-goes.md#the-collapses) collapsed when hosts crowded onto the few routers with fast paths, and false failures then multiplied the packets.
+
+| Rule | Alternative, and why not |
+|---|---|
+| A host avoids slow paths only among three routers of its own. With one fast router of 16, that router gets about 3/16 of the hosts, not all | Ignoring slowness while most routers are slow moves all hosts at once when the count crosses the threshold. With two candidates, two slow routers of three would keep hosts |
+| A sender's copies are at most a tenth of its datagrams over 10 s, plus 1,024. A real failure needs 10 to 40 ms of them | A count of rounds does not bound the bytes, because witnesses' rounds are empty |
+| A healthy round trip is `link_health_period` / 20, and at least 50 ms | Another setting. The control links' limit already follows this one |
+
 ## A router's probes
 
 More probing threads would keep the cost, which was 18% of the packets at 64 shards and 70% at 256. So next hops take turns, 16 in each interval, and one that has missed an interval is probed in each.
@@ -58,4 +68,6 @@ A first attachment needs none, yet a token does not say that it is the first, be
 ## 256 shards in the simulator
 
 With 20,000 hosts and 8 routers, the loss of eight shards lost no packet of 32 flows and delayed one by 22 ms, against 8 ms with 64 shards. `docs/capacity.md` has the message counts.
-Those of a shard stay constant, but a router's and etcd's grow with S. That run had 40,000 VMs: one with 400,000 was stopped during its setup, because `MemoryStore::ListChanges` scans every key on each write.
+Those of a shard stay constant, but a router's and etcd's grow with S. That run had 40,000 VMs. With an index by revision in the simulated store, 400,000 take 624 s and 35 GiB, and lose no packet (21 ms).
+A shard then handles 1.15 times the messages of the brief's size, and the mean host 0.74 times. **A host that attaches a VM handles 3.8 times as many**, 2,608 against 688 a second, because it announces to every slice.
+I did not add the flag for a first attachment: neither etcd nor the hosts can prove that there was no earlier one while either is unreachable, and a missed announcement misdirects replies.

@@ -24,12 +24,12 @@ A power loss is injected: the switch isolates the node, and its process and XDP 
 
 ## Procedure
 
-This repeats [the full-size run](where-the-time-goes.md). It took 10 minutes of 100 machines with 8 vCPUs, or 137 core-hours. 8 shards took 13.
+This repeats [the full-size run](where-the-time-goes.md). It takes 9 to 10 minutes of 100 machines with 8 vCPUs, or 118 to 137 core-hours. 8 shards take 9 to 13.
 
 1. Copy the stripped binary, `etcd`, `bird`, `ip`, `tc`, `ethtool` and their libraries to each machine. On each, hold `/dev/cpu_dma_latency` open with the value 0.
-2. Screen the machines: each sends a datagram to every other in each `flush_interval`, beside two busy threads. Leave out the tenth with the most steal time and the longest round trips. This missed all seven machines that had heavy steal time under the real load.
-3. Write the layout, in this order: one part with etcd; 24 with a router; 32 with `threads = 4`; 32 with two shards, four to a `failure_domain`; one with the spare shard. For 8 shards the counts are 1, 3, 5, 4 and 1, with a domain for each machine.
-4. Choose `flush_interval` so that a machine sends at most 8,000 datagrams a second: 10 ms, or 4 ms for 8 shards.
+2. Screen the machines: each sends a datagram to every other in each `flush_interval`, beside two busy threads. Leave out the tenth with the most steal time and the longest round trips. That missed all seven machines that had heavy steal time under the real load. With four busy threads and 1.5 GB of touched memory, it missed four.
+3. Write the layout, in this order: one part with etcd; 24 with a router; 32 with `threads = 4`; 32 with two shards, four to a `failure_domain`; one with the spare shard. For 8 shards the counts are 1, 3, 4, 4 and 1, with a domain for each machine.
+4. Choose `flush_interval` so that a machine sends at most 8,000 datagrams a second: 10 ms.
 5. Start every part, under `taskset -c 0-5` on shards' machines and `0-6` on routers':
 
 ```sh
@@ -37,7 +37,7 @@ options=(--scale 8 --tier strict --trace --override topology.router_count=3 --ov
 for class in {0..5}; do for side in request response; do options+=(--override "flow_classes[$class].${side}_size_bytes=[60,100]"); done; done
 for index in {0..64}; do options+=(--set "shard-$index:process.cpus=[$((6 + index % 2))]"); done
 for index in {0..23}; do options+=(--set "router-$index:process.cpus=[7]"); done
-# Only at full size, where the slowest round trips are 150 to 200 ms:
+# At full size the slowest round trips are 150 to 200 ms:
 options+=(--set failover.shard_heartbeat_interval=60ms --set failover.ack_timeout=750ms --set failover.link_health_period=4s --set fast_path.probe_interval=10ms)
 shardnat load workloads/peak-all-faults.toml --layout layout.toml --part "$part" --report-dir results "${options[@]}"
 ```
@@ -49,7 +49,7 @@ With 8 shards each of the four receiving threads served one router, and three sa
 
 ## Earlier runs
 
-All ran `peak-quarter-rate.toml` at the strict tier with default settings. A control omits the events and measures for 40 s. `docs/capacity.md` has the table. 8 shards had 2 routers, 250 hosts and two shards on a machine.
+All ran `peak-quarter-rate.toml` at the strict tier with default settings. A control omits the events and measures for 40 s. 8 shards had 2 routers, 250 hosts and two shards on a machine.
 
 | Run | Result | What followed |
 |---|---|---|

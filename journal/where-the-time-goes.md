@@ -2,51 +2,61 @@
 
 The main job is `peak-all-faults.toml` with XDP on separate virtual machines of 8 vCPUs: 64 shards, 24 routers, 2,000 hosts, 40,000 VMs, 12M sessions and 400,000 new flows/s on 90 machines.
 [The rig's page](rig-on-separate-machines.md#procedure) has the procedure. Packets were cut to 60 to 100 bytes, because the network carries only 1.1 to 2.3 Gbit/s for each machine, and the busiest VMs were not put on one host.
+Heartbeats, probes and `link_health_period` were 4 to 10 times the default, for this network's round trips.
 
-**At full size the gateway carried the peak for 15 s and then collapsed, before any fault, and never recovered.** So that column's faults say nothing about failover.
-The run with 8 shards has the same load on each shard, and held until its last fault. Each ran once, on 3d60c28f with the trace, and both were invalid: late probes, and datagrams lost between machines.
+**At full size the gateway carries the peak through a power loss, a pause and a partition. It collapses after the loss of a failure domain, and does not recover while the load lasts.**
+The first run (3d60c28f) had collapsed with no fault. The other two columns are d01e5621, with the same settings and the same load on each shard. Each ran once, and all were invalid: late probes, and datagrams lost between machines.
 
-A cell with three figures has the time at which half, 90% and the last of the machines or slices had finished. A cell with two has the median and the slowest 1%.
+A cell with three figures has the time at which half, 90% and the last of the machines or slices had finished. A cell with two has the median and the slowest 1%. Two limits are for 8 and 64 shards.
 
-| | Limit, and how it was counted | 8 shards, 14 machines | 64 shards, 90 machines | Why the last were last |
-|---|---|---|---|---|
-| Round trip between machines, ms | Measured without the gateway | 2; 11 when idle | 11; 45 at the run's rate of datagrams, and 22; 100 at 2.5 times that | |
-| **Phases** | | | | |
-| The whole job, s | 220: the load is open-loop | 246 | 412 | 82 s of setup, and 100 s to stop and check |
-| Start until protected, s | The nodes' start, 1.1 and 5.0 | 2.5 | 18.4 | Waiting: `shard add` writes one transaction for each shard, in turn. The trace has only the last slice |
-| Hosts and VMs ready, s | 0.5 and 4 more, at 10,000 records/s (assumed) | 8.9; 9.2; 9.3 | 74; 77; 82 | Waiting for etcd: 40 s for 42,000 records, each of which goes to 64 watchers |
-| Filling the sessions, s | 30 by the schedule; 0.5 of CPU | 30.0; 30.0; 30.0 | 42.0; 42.4; 42.6 | Slower machines: a generator's lost 5 of its 8 vCPUs to steal time, and its SYNs were retransmitted |
-| Steady peak | 50,000 and 400,000 flows/s | Held, no live packet lost | 398,000 flows/s and 5.5M packets/s until 45 s, with 0.6% lost. Then 30,000 to 130,000 flows/s | [The collapse](#the-collapse) |
-| No fault: longest stall in 1 s, ms | The network's jitter | 26; 64; 70 | 63; 13,200; 14,000 | The control for the rows below |
-| Power loss: traffic resumes, ms | 6 to detect, and two hops of 3 | 34; 34; 34 | 270; 590; 590 | Within the control |
-| Admission resumes, ms | 130: 60 to detect, two swaps of 12, and 240,000 sessions of 41 bytes at 1.8 Gbit/s | **970; 1,030; 1,030** | 1,640; 3,230; 3,650 | Waiting for acks: 800 to 1,100 ms as learner, with workers half idle. The window of a snapshot is bound by round trips |
-| Two copies again, ms | The same | 1,040; 1,230; 1,230 | 40,000; 60,000; never | The same. Sampled every 100 ms |
-| Pause: traffic; admission; two copies (the last slice), ms | The same | 24; 1,370; 2,050 | 7,600; never; never | More work: one shard sent five snapshots |
-| Partition of 5 s: the same | The cut's 5,000, for the isolated owner | 19; 5,050; 17,000 | 4,700; 6,050; never | The fault. Half of the slices admitted again after 1,410 |
-| Failure domain (2 and 8 shards): traffic resumes, ms | 12 | 40; 45; 45 | 830; 3,100; 3,300 | |
-| Admission resumes, ms | 130 | 1,590; 2,420; 2,640 | 4,400; never; never | With 8 shards, a quarter was lost. The overlay's threads on the buddies' machines saturated, and the collapse followed |
-| Two copies again, ms | 130 | 1,600; 1,790; 1,800 | 33,000; never; never | |
-| Audit, packets' delay in ms | 9 and 32 | 21; 950 | 655; 2,750 | Both in their collapse. The sweep takes 10 s by the schedule |
-| **Requests in the steady window, ms** | A hop is half a round trip and half a `flush_interval`: 3 and 10.5 | 45 to 60 s | 34 to 44 s | |
-| First packet | Five hops: 15 and 52 | 24; 61 | 57; 6,550 | A lost SYN waits 1 s or more |
-| Established packet | Three hops: 9 and 32 | 14; 29 | 33; 295 | Slower machines: seven of 90 had over 2 vCPUs of steal time at times |
-| A probe's longest stall in 1 s | 0 | 17; 63 | 32; 12,700 (from 45 s) | The same |
-| A first packet waits for the buddy's ack | Two hops: 6 and 21 | 12 (mean) | 25 (mean) | Pending sessions divided by the rate. No packet waited for etcd or was refused for lack of a credit |
-| **CPUs in the steady window** | From the limits of one core | | | |
-| All shards | 0.71 us a packet and 2.7 us a connection: 0.64 and 5.0 | **4.2** | **39.5** | 6.6 and 7.9 times the limit |
-| Of which XDP | 0.5 and 3.9 | 1.4 | 13.0 | 2.0 and 2.4 us a packet. The session lookup is the largest part |
-| Of which workers, user; system | 0.14 and 1.1 | 1.25; 1.38 | 12.3; 11.3 | **53 and 59 us a connection.** The profile is flat: no function has over 4% |
-| All routers | 0.85 us a packet: 0.6 and 4.7 | 0.94 | 6.3 | Within twice the limit, without the driver |
-| **Shares of a shard's machine, %** | | | | |
-| Computing: workers; XDP; other threads | | 8.2; 4.5; 0.5 | 9.2; 5.1; 1.1 | At 64, the busiest shards had twice the work: four shards on slow machines had handed over their slices |
-| Sending: overlay; the machines' own tunnels | | 12; 4 | 12; 7 | 6 us for each frame that the overlay injects |
-| Disk; steal | | Under 0.1; 3 | Under 0.1; 6 | |
-| Waiting: idle | | 68 | 59 | |
-| A worker: running; waiting for a CPU; idle | | 33; 1; 66 | 37; 4; 59 | A worker never blocks on an ack or on etcd |
+| | Limit, and how it was counted | 8 shards, 13 machines | **64 shards, 90 machines** | 64 shards, first run | Why the last were last, at 64 |
+|---|---|---|---|---|---|
+| Round trip between machines, ms | Measured without the gateway | 2; 11, idle, on like machines | About 14; 65, at the run's rate of datagrams | 11; 45. At 2.5 times that rate, 22; 100 | |
+| **Phases** | | | | | |
+| The whole job, s | 220: the load is open-loop | 240 | 346 | 412 | 46 s of setup, and 71 s to stop and check |
+| Start until protected (the last slice), s | The nodes' start: 1.2 and 2.5 | 2.9 | 14.3 | 18.4 | Waiting: `shard add` writes one transaction for each shard, in turn |
+| Hosts and VMs ready, s | Not counted | 6.9; 7.0; 7.1 | 44; 45; 46 | 74; 77; 82 | Agents start in turn for 14 s. Then etcd records 42,000 VMs in 14 s |
+| Filling the sessions, s | 30 by the schedule; 0.5 of CPU | 30.0; 30.0; 30.0 | 30.1; 30.1; 30.2 | 42.0; 42.4; 42.6 | The schedule |
+| Steady peak, flows/s | 50,000 and 400,000 | 50,000 | 399,000 from 45 to 135 s. 0.18% of the packets and 2.1% of the first ones were lost | 398,000 until 45 s, then 30,000 to 130,000 | Slower machines: three generators' and a router's lost 1.3 to 2.1 vCPUs to steal time |
+| No fault: a slice's longest stall in 1 s, ms | The network's jitter | 20; 22; 26 | 130; 390; 700 | 63; 13,200; 14,000 | The same. This is the control for the rows below |
+| Power loss: traffic resumes, ms | 70: five probes of 10, and a round trip | 81; 87; 87 | 170; 420; 420 | 270; 590; 590 | Within the control |
+| Admission resumes, ms | 320: 240 to detect, two swaps of 20, and 240,000 sessions of 41 bytes at 1.8 Gbit/s | 930; 980; 980 | **1,050; 2,180; 2,180** | 1,640; 3,230; 3,650 | Waiting for the snapshot's acks. The last were the slices that had lost their buddy |
+| Two copies again, ms | 320 | 930; 1,040; 1,040 | 2,340; 2,830; 2,830 | 40,000; 60,000; never | The same. Sampled every 100 ms |
+| Pause: traffic; admission; two copies (the last slice), ms | 70; 320; 320 | 23; 1,690; 1,930 | 300; 3,370; 4,540 | 7,600; never; never | The same |
+| Partition of 5 s: the same | The cut's 5,000, for the isolated owner | 30; 5,050; 21,600 | 650; 4,970; 36,700 | 4,700; 6,050; never | The fault. "Two copies" is the next change of replicas, which an isolated owner does not need |
+| Failure domain (2 and 8 shards): traffic resumes, ms | 70 | 91; 98; 98 | 210; 670; 850 | 830; 3,100; 3,300 | Within the control |
+| Admission resumes, ms | 320 | 980; 1,120; 1,190 | **2,300; 4,700; 6,400** | 4,400; never; never | More work: both shards of four machines doubled their load. [The collapse](#the-collapses) followed |
+| Two copies again, ms | 320 | 1,100; 1,390; 1,490 | 4,200; 13,400; 18,500 | 33,000; never; never | The same |
+| Audit, packets' delay in ms | 18 and 36 | 23; 45 | 262; 2,030 | 655; 2,750 | In the collapse. The sweep takes 10 s by the schedule |
+| **Requests in the steady window, ms** | A hop is half a round trip and half a `flush_interval`: 6 and 12 | 45 to 60 s | 45 to 60 s | 34 to 44 s | |
+| First packet | Five hops: 30 and 60 | 41; 78 | 61; 1,110 | 57; 6,550 | A lost SYN waits 1 s |
+| Established packet | Three hops: 18 and 36 | 27; 57 | 35; 1,050 | 33; 295 | Probably the queues of the slower machines |
+| A probe's longest stall in 1 s | 0 | 13; 22 | 39; 390 | 32; 12,700 (from 45 s) | The same |
+| A first packet waits for the buddy's ack (mean) | Two hops: 12 and 24 | 15 | 31 | 25 | Pending sessions divided by the rate. 0.01% were refused for lack of a credit, and none waits for etcd |
+| **CPUs in the steady window** | From the limits of one core | | | | |
+| All shards | 0.71 us a packet and 2.7 us a connection: 0.64 and 5.3 | 2.7 | **43** | 39.5 | 4.2 and 8.2 times the limit |
+| Of which XDP | 0.5 and 4.2 | 1.06 | 13.9 | 13.0 | 1.5 and 2.3 us a packet. The session lookup was the largest part in the first run |
+| Of which workers, user; system | 0.14 and 1.1 | 0.79; 0.66 | 15.3; 9.5 | 12.3; 11.3 | **29 and 62 us a connection.** The first run's profile had no function above 4% |
+| All routers | 0.85 us a packet: 0.6 and 5.1 | 0.48 | 7.8 | 6.3 | Within twice the limit, but without the driver |
+| **Shares of a shard's machine, %** | | | | | |
+| Computing: workers; XDP; other threads | | 4.5; 3.3; 0.4 | 9.7; 5.4; 1.6 | 9.2; 5.1; 1.1 | The busiest shards had 1.6 times the work, after false takeovers |
+| Sending: overlay; the machines' own tunnels | | 11; 2 | 14; 7 | 12; 7 | About 6 us for each frame that the overlay injects |
+| Disk; steal | | Under 0.1; 2 | Under 0.1; 6 | Under 0.1; 6 | |
+| Waiting: idle | | 77 | 56 | 59 | |
+| A worker: running; waiting for a CPU; idle | | 18; 0.5; 81 | 39; 3; 58 | 37; 4; 59 | A worker never blocks on an ack or on etcd |
 
-## The collapse
+An earlier run with 8 shards had the first run's build, default timeouts and a `flush_interval` of 4 ms. A first packet took 24; 61 ms, and an established one 14; 29. At the power loss traffic resumed in 34 ms and admission in 1,030, against a limit of 130.
+A connection cost 53 us. It collapsed after the loss of two shards, when the overlay's threads saturated.
 
-No CPU was saturated, so this is a fault of coordination. A path counts as slow from a round trip of 50 ms, and this network's was about 21 ms with a long tail.
+## What stands in the way
+
+1. **The collapse**, below. It is a fault of coordination: the machines of shards were over half idle before it.
+2. **Snapshots.** Admission stops for 3 to 20 times its limit, and every false takeover pays that too.
+3. **CPU for a packet is 92% higher with 64 shards than with 8** (8.6 against 4.5 us on shards and routers), and the goal is 25%. The two clusters were different machines: the overlay's fixed work also cost 35% more, and XDP 57%. The rest is in the workers, and is not traced.
+
+## The collapses
+
+A path counted as slow from a round trip of 50 ms, and this network's was about 21 ms with a long tail. In the first run:
 
 | Second | What happened |
 |---|---|
@@ -56,16 +66,24 @@ No CPU was saturated, so this is a fault of coordination. A path counts as slow 
 | 46 to 57 | Owners that saw slow paths handed their slices over. About half of the handoffs timed out and became takeovers, after which a slice has no buddy until a snapshot ends |
 | From 56 on | **800 snapshots started each second, and about one ended.** An owner changed its learner every 100 to 300 ms. Such slices refused 450,000 SYNs a second, whose retransmissions sustained the load |
 
+Then [hosts' choice of routers and the copies were bounded](limits-of-scale.md#slow-paths-at-scale), the 50 ms became 200, [owners kept their slices](saturated-network.md), and a snapshot's window followed the round trip.
+The second run had all these changes, so their separate gains are unknown. Routers sent at most 464 Mbit/s at a median of 392, and 2.4% of their packets were copies.
+
+After the loss of 8 shards at 135 s, the slices without a buddy refused SYNs, whose retransmissions and the copies raised the network's load from 29 to 47 Gbit/s. The median delay passed 200 ms, so most paths were slow again.
+About 10 handoffs a second then timed out into takeovers, whose swaps took up to 2 s, and up to 300 snapshots started each second. 40,000 to 130,000 flows a second were admitted until the load ended.
+The next things to try: no handoff while most paths are slow, and `failover.spread_buddies`, which doubles no machine's load.
+
 ## Wrong answers
 
-No run had a double binding, a corrupted packet, a reset slice, a leftover session or a reset TCP connection. All of the following happened in a collapse. Causes are counted among up to 20,000 examples from each part.
+No run had a double binding, a corrupted packet, a reset slice or a leftover session. Causes are counted among up to 20,000 examples from each part.
 
-| Finding | 8 shards | 64 shards | Classification |
-|---|---|---|---|
-| Broken flows | 352 | 1.2M | Timeouts: data undelivered for 15 s, or a failed audit. The exception is the next row |
-| Changed endpoints | 10 | 2,355 | All were DNS queries that got no answer and were repeated. A quarter changed within the idle timeout of 10 s. **Unexplained** |
-| Lost mappings | 55,668 | 1.5M | 88% and 70% got replies again after an outage. 30 had a changed endpoint, and the others' last reply was lost |
-| Misdelivered packets | 0 | 1,715 | The 256 examples have no tag, which leaves only host agents' keepalives, for connections that the simulated VM had forgotten |
-| Early reuse of a port | 0 | 1 | An unanswered DNS flow. Its packets were probably lost for 10 s, so that its session expired |
-| Admissions by an isolated shard | 0 | 1 | 1.9 s into the cut, when packets took up to 2.4 s |
-| New flows on a draining shard | 4,791 | 348 | Not traced |
+| Finding | 8 shards, earlier | 8 shards | 64, first | 64 | Classification |
+|---|---|---|---|---|---|
+| **Established TCP flows that got a RST** | 0 | 0 | 0 | **3** | **Unexplained, and possibly lost mappings.** Each SYN reached its server while a takeover's swap of 0.8 to 2 s was in flight on its slice, after an unfinished handoff. The deposed owner had 48 uncommitted entries |
+| Changed endpoints | 10 | 0 | 2,355 | 0 | All were DNS queries that got no answer and were repeated. A quarter changed within the idle timeout of 10 s, which this page does not explain |
+| Other broken flows | 342 | 0 | 1.2M | 37,313 | Timeouts: data undelivered for 15 s, or a failed audit. In the last run, 72% of the examples were on one generator that fell behind |
+| Lost mappings, by the checker's rule | 55,668 | 1,423 | 1.5M | 454,280 | 70% to 89% got replies again after an outage. 30 of the first run's had a changed endpoint, and the others' last reply was lost |
+| Misdelivered packets | 0 | 0 | 1,715 | 0 | The 256 examples had no tag, which leaves only host agents' keepalives for connections that the simulated VM had forgotten. It now answers those with a RST |
+| Early reuse of a port | 0 | 0 | 1 | 0 | An unanswered DNS flow. Its packets were probably lost for 10 s, so that its session expired |
+| Admissions by an isolated shard | 0 | 0 | 1 | 0 | 1.9 s into the cut, when packets took up to 2.4 s |
+| New flows on a draining shard | 4,791 | 0 | 348 | 1,428 | Only in a collapse. Not traced |
