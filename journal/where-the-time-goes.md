@@ -70,7 +70,7 @@ Then [hosts' choice of routers and the copies were bounded](limits-of-scale.md#s
 The second run had all these changes, so their separate gains are unknown. Routers sent at most 464 Mbit/s at a median of 392, and 2.4% of their packets were copies.
 
 After the loss of 8 shards at 135 s, the slices without a buddy refused SYNs, whose retransmissions and the copies raised the network's load from 29 to 47 Gbit/s. The median delay passed 200 ms, so most paths were slow again.
-About 10 handoffs a second then timed out into takeovers, whose swaps took up to 2 s, and up to 300 snapshots started each second. 40,000 to 130,000 flows a second were admitted until the load ended.
+About 10 handoffs a second then timed out into takeovers, and up to 300 snapshots started each second. 40,000 to 130,000 flows a second were admitted until the load ended.
 The next things to try: no handoff while most paths are slow, and `failover.spread_buddies`, which doubles no machine's load.
 
 ## Wrong answers
@@ -79,8 +79,8 @@ No run had a double binding, a corrupted packet, a reset slice or a leftover ses
 
 | Finding | 8 shards, earlier | 8 shards | 64, first | 64 | Classification |
 |---|---|---|---|---|---|
-| **Established TCP flows that got a RST** | 0 | 0 | 0 | **3** | **Unexplained, and possibly lost mappings.** Each SYN reached its server while a takeover's swap of 0.8 to 2 s was in flight on its slice, after an unfinished handoff. The deposed owner had 48 uncommitted entries |
-| Changed endpoints | 10 | 0 | 2,355 | 0 | All were DNS queries that got no answer and were repeated. A quarter changed within the idle timeout of 10 s, which this page does not explain |
+| **Established TCP flows that got a RST** | 0 | 0 | 0 | **3** | **Unexplained, and possibly lost mappings.** Each SYN reached its server in the 0.8 to 2 s for which the slice's next owner waited in vain for the end of a handoff. The RSTs probably came 7 to 30 s later |
+| Changed endpoints | 10 | 0 | 2,355 | 0 | All were DNS queries that got no answer and were repeated. A quarter changed within the idle timeout of 10 s. The second run had the fix of a session that was deleted after a late commit, and none changed |
 | Other broken flows | 342 | 0 | 1.2M | 37,313 | Timeouts: data undelivered for 15 s, or a failed audit. In the last run, 72% of the examples were on one generator that fell behind |
 | Lost mappings, by the checker's rule | 55,668 | 1,423 | 1.5M | 454,280 | 70% to 89% got replies again after an outage. 30 of the first run's had a changed endpoint, and the others' last reply was lost |
 | Misdelivered packets | 0 | 0 | 1,715 | 0 | The 256 examples had no tag, which leaves only host agents' keepalives for connections that the simulated VM had forgotten. It now answers those with a RST |
