@@ -33,6 +33,8 @@ by the mechanism for a home without ports. So lookups, hosts and the ownership p
   (`SuccessorWhoseRedirectIsLostAvoidsTheDeposedOwnerOfItsHome`). A delivery already names its slice, so the host now takes the flow's slice from the SYN-ACK. No segment can precede that,
   whatever the lease's length. It does not help if the new session is on the *same* slice, after the drain of one of its addresses. There the host would have to reach the new owner for the SYN and
   only the deposed one afterwards. The alternatives are to give the flow the drained address or to refuse it, and both are wrong more often.
+- **A deposed owner of the group too.** Seed 1000800434 sent such a segment to the group, as it should, but reached a deposed owner, which missed and passed it on to the deposed home.
+  A dedicated group now commits a barrier before it passes a packet on. Established flows come that way only until one redirect has corrected their host's home group.
 - **A session can precede its prefix in a snapshot.** The port space therefore also grows by a record's address. Such an address is not announced: on a BGP fabric its /32 would outrank the owner's block.
 
 A wrong guess: the checker first remembered only the sessions of live flows. It reported an abandoned connect's successor, which had correctly kept that session.

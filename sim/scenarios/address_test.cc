@@ -322,6 +322,45 @@ TEST(AddressTest, SuccessorWhoseRedirectIsLostAvoidsTheDeposedOwnerOfItsHome) {
   EXPECT_TRUE(scenario.ProbeFlow(successor, Side::kVm));
 }
 
+TEST(AddressTest, DeposedOwnerOfAGroupSendsNoSuccessorToTheDeposedOwnerOfItsHome) {
+  Options options = GetOptions();
+  options.shard.replication.lease = 4s;
+  AddressScenario scenario(options);
+  std::vector<const Flow*> flows;
+  for (int index = 0; index < options.shard_count; ++index) {
+    const auto home = static_cast<SliceId>(index);
+    flows.push_back(&scenario.ConnectFlow(scenario.PlaceOnSlice({scenario.GetVm()}, home)));
+  }
+  const Ipv4Address address = scenario.AddAndAllocate();
+  const SliceId group = scenario.GetGroup(address);
+  const Node deposed = scenario.GetOwner(group);
+  const Flow& flow = *flows.at(ToNumber(scenario.GetSlice(group).owner.shard));
+  const Network::RuleId router_cut = scenario.CutLinks({deposed}, {kAllRouters});
+  scenario.CutLinks({deposed}, {kAllShards, kStore});
+  scenario.RunFor(1s);
+  ASSERT_NE(scenario.GetOwner(group), deposed);
+  scenario.CloseFlows({&flow});
+  scenario.RunFor(10ms);
+  const Flow& successor = scenario.ConnectFlow(
+      {.vm = scenario.GetVm(), .remote = flow.key.remote, .inside_port = flow.key.inside.port});
+  ASSERT_EQ(ListAddresses({&successor}), std::set{address});
+
+  scenario.network().RemoveRule(router_cut);
+  scenario.IsolateFromStore({kAllShards});
+  const Network::RuleId cut =
+      scenario.network().DropMessages({.from = {kAllRouters},
+                                       .to = {kAllShards},
+                                       .both_ways = true,
+                                       .filter = [&](const Message& message) {
+                                         return message.from != deposed && message.to != deposed;
+                                       }});
+  scenario.RunFor(500ms);
+  EXPECT_FALSE(scenario.ProbeFlow(successor, Side::kVm, 100ms));
+  scenario.network().RemoveRule(cut);
+  scenario.RunFor(1s);
+  EXPECT_TRUE(scenario.AuditFlow(successor));
+}
+
 TEST(AddressTest, SessionThatRemainsForALeaseGivesItsSuccessorNoReleasedAddress) {
   AddressScenario scenario;
   const Ipv4Address address = scenario.AddAndAllocate();

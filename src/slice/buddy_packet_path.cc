@@ -24,10 +24,11 @@ bool CanTranslate(const TransitPacket& packet, const nat::Session& session) {
 }
 
 // Returns the header with which `packet`, which has no session here, looks for one on another
-// slice. Such a step concludes nothing, so it is as safe as on a deposed owner.
+// slice. Such a step concludes nothing, so it is as safe as on a deposed owner. A dedicated group's
+// miss needs a barrier.
 std::optional<PacketHeader> PlanRelay(SliceContext& context, const ReplicatedTable& table,
                                       const TransitPacket& packet) {
-  if (!packet.IsOutbound() || packet.view.IsInitialSyn() ||
+  if (!packet.IsOutbound() || packet.view.IsInitialSyn() || context.IsDedicated() ||
       (packet.header.flags & (kIsReferred | kIsReturned)) != 0 ||
       packet.header.group_miss == kAwaitsGroupMiss || packet.header.hop_count >= kMaxHopCount) {
     return std::nullopt;

@@ -14,8 +14,8 @@ void LookupExecutor::ContinueLookup(Time now, TransitPacket& packet) {
   if (const std::optional<LookupStep> step = overflow_.PlanReferralStep(now, packet)) {
     return TakeLookupStep(now, packet, *step);
   }
-  const LookupStep step = PlanLookupStep(context_.id, context_.map.get(), table_.GetVersionFloor(),
-                                         holder_summaries_, packet);
+  LookupStep step = PlanLookupStep(context_.id, context_.map.get(), table_.GetVersionFloor(),
+                                   holder_summaries_, packet);
   if (const std::optional<LookupStep> query = overflow_.PlanHomeGroupQuery(packet, step)) {
     return TakeLookupStep(now, packet, *query);
   }
@@ -23,6 +23,11 @@ void LookupExecutor::ContinueLookup(Time now, TransitPacket& packet) {
   const bool has_recovered = table_.referrals().HasRecovered(packet.GetFlow(), context_.map.get());
   if (!has_recovered && step.action != LookupAction::kRelay) {
     return wait_limiter_.QueuePacket(now, {WaitCause::kReferralRecovery}, packet);
+  }
+  // A deposed owner of a group lacks its newer sessions. A deposed owner of the flow's home could
+  // then translate the packet with the shared session that had these ports before.
+  if (context_.IsDedicated() && step.action == LookupAction::kRelay) {
+    step.action = LookupAction::kRelayAfterBarrier;
   }
   TakeLookupStep(now, packet, step);
 }
