@@ -19,8 +19,10 @@ class IpIdTest : public testing::Test {
   }
 
   void SendPackets(RawFlow& flow, size_t count) {
+    // The fast path leaves a ping with this code to the worker.
+    const packet::PacketSpec spec{.icmp_code = 1, .ip_id = 7, .dont_fragment = false};
     for (size_t index = 0; index < count; ++index) {
-      flow.SendPacket(Side::kVm, flow.BuildPacket(Side::kVm, {.ip_id = 7, .dont_fragment = false}));
+      flow.SendPacket(Side::kVm, flow.BuildPacket(Side::kVm, spec));
       sim_.RunFor(50us);
     }
     for (const RawPacket& packet : CollectRawPackets(sim_)) {
@@ -34,10 +36,12 @@ class IpIdTest : public testing::Test {
 
 TEST_F(IpIdTest, FastPathWorkerAndBuddyTogetherUseEveryIdBeforeOneRepeats) {
   RawFlow udp_flow = OpenFlow(packet::Protocol::kUdp);
-  RawFlow ping = OpenFlow(packet::Protocol::kIcmp);  // The fast path leaves it to the worker.
+  RawFlow ping = OpenFlow(packet::Protocol::kIcmp);
   SendPackets(udp_flow, kIdsPerReplica / 2);
   SendPackets(ping, kIdsPerReplica / 2 - 1);  // This replica has the even IDs, without 0.
   EXPECT_EQ(ids_.size(), kIdsPerReplica - 1);
+  EXPECT_EQ(sim_.cluster().GetCounter(kShardA, "shard.fast_outbound_translated"),
+            kIdsPerReplica / 2);
 
   sim_.HoldStoreWrites(kShardB);
   sim_.cluster().CrashNode(kShardA);
