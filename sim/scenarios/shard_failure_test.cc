@@ -15,10 +15,12 @@ constexpr Duration kMaxStall = 10ms;
 constexpr Duration kMaxConnectDelay = 500ms;
 
 enum class Failure : uint8_t { kMachineLoss, kProcessCrash, kProcessPause };
+constexpr std::array kFailures = {Failure::kMachineLoss, Failure::kProcessCrash,
+                                  Failure::kProcessPause};
 
 class ShardFailureTest : public testing::TestWithParam<Failure> {
  protected:
-  ShardFailureTest() {
+  explicit ShardFailureTest(const Options& options = {}) : sim_(options) {
     for (int host = 0; host < 2; ++host) {
       for (const Protocol protocol : {Protocol::kTcp, Protocol::kUdp}) {
         FlowSpec spec{sim_.GetVm(1, host), protocol, {GetServerAddress(100 * flows_.size()), 443}};
@@ -98,7 +100,7 @@ class ShardFailureTest : public testing::TestWithParam<Failure> {
     RecordProperty("connect_delay", FormatDuration(connect_delay));
   }
 
-  Scenario sim_{MakeShortLeaseOptions()};
+  Scenario sim_;
   std::vector<const Flow*> flows_;
 };
 
@@ -107,10 +109,7 @@ std::string NameParameters(const testing::TestParamInfo<Failure>& info) {
   return kNames.at(ToNumber(info.param));
 }
 
-INSTANTIATE_TEST_SUITE_P(Failures, ShardFailureTest,
-                         testing::Values(Failure::kMachineLoss, Failure::kProcessCrash,
-                                         Failure::kProcessPause),
-                         NameParameters);
+INSTANTIATE_TEST_SUITE_P(Failures, ShardFailureTest, testing::ValuesIn(kFailures), NameParameters);
 
 TEST_P(ShardFailureTest, FailureOfTheOwnerLosesNoPacketAndFailsNoConnect) {
   const Node owner = sim_.GetOwner(kSlice);
@@ -169,7 +168,15 @@ TEST_P(ShardFailureTest, FailureOfTheOwnerDuringAnElectionOfEtcdLosesNoPacket) {
   ExpectNoLoss();
 }
 
-TEST_P(ShardFailureTest, EstablishedFlowsOutliveTheOwnerForTheLeaseWhileEtcdIsDown) {
+class ShortLeaseFailureTest : public ShardFailureTest {
+ protected:
+  ShortLeaseFailureTest() : ShardFailureTest(MakeShortLeaseOptions()) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Failures, ShortLeaseFailureTest, testing::ValuesIn(kFailures),
+                         NameParameters);
+
+TEST_P(ShortLeaseFailureTest, EstablishedFlowsOutliveTheOwnerForTheLeaseWhileEtcdIsDown) {
   const Node owner = sim_.GetOwner(kSlice);
   sim_.CutLinks({kAllShards}, {kStore});
   SendTraffic(1s, /*opens_flows=*/false, 5ms);
