@@ -301,8 +301,7 @@ class SeedRun {
     simulation_.RunFor(kMaxOutage);
     AuditFlows(Side::kServer);
     AuditFlows(Side::kVm);
-    // Until a checkpoint cancels a session's announced expiry, only its owner translates it.
-    simulation_.RunFor(300ms);
+    simulation_.RunFor(10ms);  // The buddies learn that the audit has cancelled expiries.
     ++simulation_.counters()["long_outages"];
     simulation_.network().DropMessages({{kAllShards}, {kStore}, /*both_ways=*/true});
     simulation_.cluster().CrashNode(
