@@ -53,6 +53,14 @@ def test_shard_check_refuses_a_packet_age_that_exceeds_the_quarantine_of_others(
     assert result.returncode == 1 and "with a longer quarantine" in result.stderr
 
 
+def test_shard_lengthens_a_quarantine_that_the_packets_of_others_outlast(start_cluster):
+    cluster = start_cluster(shards=3, hosts=1, tenants=1,
+                            settings={"failover.max_packet_age": "2s"})
+    restart_shard(cluster, {"failover.max_packet_age": "900ms", "timeouts.port_quarantine": "3s"})
+    wait_until(lambda: SHARD in list_warnings(cluster).get("timing_adapted", ""),
+               "status lists the adapted quarantine")
+
+
 def test_shards_with_a_short_lease_wait_for_a_deposed_shards_long_one(start_cluster):
     cluster = start_cluster(shards=3, hosts=1, tenants=1, settings=SHORT_TIMERS)
     restart_shard(cluster, {"failover.lease": "60s"})

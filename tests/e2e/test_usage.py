@@ -155,7 +155,8 @@ def test_replay_adds_nothing(start_cluster, start_traffic):
     for direction in ("outbound", "inbound"):
         sent_count = sum(getattr(flow, direction).sent_count for flow in flows)
         # The replies that the stopped router loses reach no shard.
-        lost_count = sum(len(getattr(flow, direction).missing) for flow in flows)
+        lost_count = sum(len(flow.inbound.missing) for flow in flows if direction == "inbound")
+        assert lost_count < sent_count / 2
         assert 0.9 * (sent_count - lost_count) < usage[f"{direction}_packets"] <= sent_count
 
 
