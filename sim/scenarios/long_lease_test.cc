@@ -147,6 +147,51 @@ TEST(LongLeaseTest, NewConnectionOnADormantSessionIsAdmittedLikeAnyOther) {
   EXPECT_GT(sim.ConnectFlow(spec).refusal_count, 0);
 }
 
+TEST(LongLeaseTest, NewUdpFlowOnADormantSessionGetsNoDrainedAddressAfterTheReturn) {
+  Options options = MakeOptions();
+  options.addresses_per_slice = 2;
+  options.shard.slice.nat.timeouts.udp = 4s;
+  LeaseScenario sim(options);
+  FlowSpec spec = sim.MakeFlowSpec(Protocol::kUdp);
+  spec.inside_port = 5000;
+  const Flow& flow = sim.ConnectFlow(spec);
+  ASSERT_TRUE(sim.AuditFlow(flow));
+  const Ipv4Address address = flow.public_endpoint->address;
+  sim.cluster().CrashNode(kShardA);
+  sim.RunFor(kShortExpiryTime);
+  AbortOnError(sim.administrator().DrainAddress(address, /*is_drained=*/true));
+  sim.cluster().StartNode(kShardA);
+  sim.RunFor(1s);
+  ASSERT_EQ(sim.cluster().ListSessions(sim.GetOwner(kSlice), kSlice).at(0).state, "dormant");
+  EXPECT_NE(sim.ConnectFlow(spec).public_endpoint.value().address, address);
+}
+
+TEST(LongLeaseTest, ReusedTupleKeepsADrainedAddressThatADeposedOwnerMayUse) {
+  Options options = MakeOptions();
+  options.has_single_homed_hosts = false;
+  options.addresses_per_slice = 2;
+  options.shard.slice.nat.timeouts.tcp_established = 1h;
+  LeaseScenario sim(options);
+  FlowSpec spec = sim.MakeFlowSpec();
+  spec.inside_port = 5000;
+  const Flow& first = sim.ConnectFlow(spec);
+  const Network::RuleId edge_cut = sim.CutLinks({Node::Router(0)}, {kAllHosts, kUpstream});
+  sim.DeposeUnawareOwner();
+  sim.RunFor(1s);
+  sim.traffic().CloseFlow(first, Side::kServer);
+  AbortOnError(
+      sim.administrator().DrainAddress(first.public_endpoint->address, /*is_drained=*/true));
+  sim.RunFor(3s);
+  const Flow& second = sim.ConnectFlow(spec);
+  ASSERT_TRUE(second.is_established);
+  EXPECT_EQ(second.public_endpoint, first.public_endpoint);
+
+  sim.network().RemoveRule(edge_cut);
+  sim.CutLinks({Node::Router(1)}, {kAllHosts});
+  sim.RunFor(2s);
+  EXPECT_TRUE(sim.ProbeFlow(second, Side::kVm));
+}
+
 // Three connections close and three flows idle after the loss of A.
 class LostOwnerTest : public testing::Test {
  protected:

@@ -111,10 +111,8 @@ void Admission::CreateSession(Time now, const TransitPacket& packet) {
   }
   const bool must_refer = table_.MustRefer(packet.header.tenant);
   if (nat::Session* ended_session = sessions_.FindByFlow(packet.GetFlow())) {
-    if (must_refer ||
-        !sessions_.ports().MayUseAddress(ended_session->tenant, ended_session->public_address)) {
+    if (!MayReuseAddress(now, *ended_session))
       return ReplaceEndedSession(now, packet, *ended_session);
-    }
     logger_.ReviveSession(now, *ended_session, fastpath::GetSessionNumber(packet.header.marks));
     queues_.PushPacket(now, {WaitCause::kNumberCommit}, packet, log_.AppendBarrier());
     return quotas_.RecordNewSession(now, ended_session->tenant);
@@ -133,6 +131,17 @@ void Admission::CreateSession(Time now, const TransitPacket& packet) {
   if (session->protocol == packet::Protocol::kUdp) sessions_.publisher().HoldSession(id);
   quotas_.RecordNewSession(now, session->tenant);
   context_.activity.Add(Activity::kSessionCreated);
+}
+
+bool Admission::MayReuseAddress(Time now, const nat::Session& session) const {
+  // A former replica would translate the new connection with the old endpoint, and so reset it.
+  const nat::Tick release_tick = sessions_.lifetimes().GetPortReleaseTick(session);
+  if (sessions_.lifetimes().GetNextCheckTick(sessions_.clock().ToTick(now) + 1, release_tick) <
+      release_tick) {
+    return true;
+  }
+  return !table_.MustRefer(session.tenant) &&
+         sessions_.ports().MayUseAddress(session.tenant, session.public_address);
 }
 
 void Admission::DisplaceSession(Time now, nat::Session& session, nat::EndReason reason) {

@@ -37,6 +37,9 @@ class Admission : private quota::QuotaDelegate {
   // If it creates a session, `packet` waits in the kCreateCommit queue. The flow
   // may have a live session with nat::Session::has_ended, which it then revives.
   void AdmitPacket(Time now, const TransitPacket& packet);
+  // Whether a new flow of its tenant may get the address of `session`. It must, while a lease on
+  // that lasts beyond the confirmation timeout.
+  bool MayReuseAddress(Time now, const nat::Session& session) const;
   // Deletes the live `session` at once, because its flow needs another. Its port is withheld while
   // a former replica may translate it.
   void DisplaceSession(Time now, nat::Session& session, nat::EndReason reason);

@@ -84,6 +84,12 @@ void PacketPath::ChangeSession(Time now, const TransitPacket& packet, nat::Sessi
     case SessionChange::kDisplace:
       admission_.DisplaceSession(now, session, nat::EndReason::kVmDetached);
       break;
+    case SessionChange::kEndUnlessReusable:
+      if (context_.output.IsDenied(session.GetFlow()) ||
+          !admission_.MayReuseAddress(now, session)) {
+        logger_.EndSession(now, session, nat::EndReason::kIdleTimeout);
+      }
+      break;
     case SessionChange::kEnd:
       logger_.EndSession(now, session);
       break;

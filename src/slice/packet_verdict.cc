@@ -63,9 +63,12 @@ SessionChange PlanSessionChange(const TransitPacket& packet, const nat::Session*
   if (session->status != SessionStatus::kLive || !packet.CanOpenSession()) return kNone;
   if (is_of_other_vm) return kDisplace;
   const tunnel::PacketMarks& marks = packet.header.marks;
-  const bool is_previous_over =
-      marks.is_previous_closed || session->idle_state == nat::IdleState::kDormant;
-  return is_previous_over && marks.connection_number > session->connection_number ? kEnd : kNone;
+  const bool is_dormant = session->idle_state == nat::IdleState::kDormant;
+  if (marks.connection_number > session->connection_number) {
+    return marks.is_previous_closed || is_dormant ? kEnd : kNone;
+  }
+  return is_dormant && !marks.connection_number.IsSet() && !marks.is_answered ? kEndUnlessReusable
+                                                                              : kNone;
 }
 
 PacketVerdict JudgePacket(const TransitPacket& packet, const nat::Session* session) {

@@ -32,6 +32,8 @@ enum class SessionChange : uint8_t {
   kConfirmIfProven,  // See nat::PacketTracker::ConfirmByPacket().
   kDisplace,         // A VM that has taken over an inside address cannot use its predecessor's.
   kEnd,              // The packet opens the flow's next connection.
+  // The packet may be a new flow on a dormant session, or a one-way flow that never stopped.
+  kEndUnlessReusable,
 };
 
 // For a packet that has just arrived, whose view may be invalid. Returns nullopt if the verdict
