@@ -38,8 +38,7 @@ Three alternating runs on a 32-vCPU AMD EPYC VM. The baseline has the single tab
   so the benchmark's 5 s may understate a steady state. A notice is mostly one message, which is authenticated, logged with its VM's location, saved on both replicas and acked.
 - **Four workers were 69 to 80% busy**, so something else limited them. That was not traced.
 
-Next: notices of all VMs of a host in one message, without a location record for each; XDP's verdict on a first packet's MAC instead of a second check; a first
-packet that waits in its session's slot instead of in `WaitQueues`.
+[The budget of a connection](connection-budget.md) continues from here.
 
 ## What failed
 

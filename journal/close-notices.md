@@ -37,7 +37,7 @@ XDP cannot read a number of 12 bytes atomically. It compares a fingerprint of 8 
 | **A batch goes to the flows' slice, and a notice that misses continues as a packet** | |
 
 The packet is an ICMP error that names the flow, so every existing rule applies to it. The home acks a miss where it would send a RST, which needs confirmed
-misses and a barrier. A hit costs one hash lookup and one Delete. Acks of one VM are merged until their commit.
+misses and a barrier. A hit costs one hash lookup and one Delete. Acks are [merged for each host](connection-budget.md).
 
 ## A session that a deposed replica may still translate
 
