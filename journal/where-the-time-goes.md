@@ -79,7 +79,7 @@ No run had a double binding, a corrupted packet, a reset slice or a leftover ses
 
 | Finding | 8 shards, earlier | 8 shards | 64, first | 64 | Classification |
 |---|---|---|---|---|---|
-| **Established TCP flows that got a RST** | 0 | 0 | 0 | **3** | **Unexplained, and possibly lost mappings.** Each SYN reached its server in the 0.8 to 2 s for which the slice's next owner waited in vain for the end of a handoff. The RSTs probably came 7 to 30 s later |
+| **Established TCP flows that got a RST** | 0 | 0 | 0 | **3** | **Lost mappings, probably of the cause [below](#an-abandoned-session-that-the-buddy-used).** Each SYN was a retransmission, and reached its server in the 0.8 to 2 s for which the slice's next owner waited in vain for the end of a handoff. The RSTs probably came 7 to 30 s later |
 | Changed endpoints | 10 | 0 | 2,355 | 0 | All were DNS queries that got no answer and were repeated. A quarter changed within the idle timeout of 10 s. The second run had the fix of a session that was deleted after a late commit, and none changed |
 | Other broken flows | 342 | 0 | 1.2M | 37,313 | Timeouts: data undelivered for 15 s, or a failed audit. In the last run, 72% of the examples were on one generator that fell behind |
 | Lost mappings, by the checker's rule | 55,668 | 1,423 | 1.5M | 454,280 | 70% to 89% got replies again after an outage. 30 of the first run's had a changed endpoint, and the others' last reply was lost |
@@ -87,3 +87,9 @@ No run had a double binding, a corrupted packet, a reset slice or a leftover ses
 | Early reuse of a port | 0 | 0 | 1 | 0 | An unanswered DNS flow. Its packets were probably lost for 10 s, so that its session expired |
 | Admissions by an isolated shard | 0 | 0 | 1 | 0 | 1.9 s into the cut, when packets took up to 2.4 s |
 | New flows on a draining shard | 4,791 | 0 | 348 | 1,428 | Only in a collapse. Not traced |
+
+### An abandoned session that the buddy used
+
+An owner ends a new TCP session if its commit comes too late for the SYN. If the owner then fell silent before that record arrived, the buddy translated the retransmitted SYN after 600 ms, and later applied the record. The connection got a RST.
+A buddy now translates no SYN. 1,020 seeds with random delays during a handoff did not find this. I found it by reading, after the three flows' times showed retransmissions, and `BuddyOpensNoConnectionThatItsSilentOwnerHasAbandoned` reproduces it.
+The traces do not prove that this was their cause, and no run on separate machines has had the fix.

@@ -100,6 +100,14 @@ TEST(BuddyTranslationTest, SegmentFollowsItsReferralWhicheverShardHasCrashed) {
   }
 }
 
+// Holds the acks that B sends in the next `duration`, until the rule is removed.
+Network::RuleId HoldAcks(Scenario& sim, Duration duration) {
+  return sim.network().HoldMessages(SelectReplicationMessages(
+      kShardB, kShardA, [&sim, end_time = sim.now() + duration](const auto& message) {
+        return std::holds_alternative<replication::Ack>(message) && sim.now() < end_time;
+      }));
+}
+
 // The commit comes too late for the first packet. The buddy learns of it before any later record,
 // and translates the second packet, which the owner does not see.
 TEST(BuddyTranslationTest, LateCommitEndsNoSessionThatTheBuddyHasUsed) {
@@ -109,17 +117,11 @@ TEST(BuddyTranslationTest, LateCommitEndsNoSessionThatTheBuddyHasUsed) {
     options.shard.slice.first_packet_timeout = 100ms;  // As for a packet that has waited before.
     options.shard.slice.renewal_commit_timeout = 50ms;
     OwnershipScenario sim(options);
-    const auto hold_acks_for = [&](Duration duration) {
-      return sim.network().HoldMessages(SelectReplicationMessages(
-          kShardB, kShardA, [&sim, end_time = sim.now() + duration](const auto& message) {
-            return std::holds_alternative<replication::Ack>(message) && sim.now() < end_time;
-          }));
-    };
-    const auto first_acks = hold_acks_for(80ms);
+    const auto first_acks = HoldAcks(sim, 80ms);
     const Flow& flow = sim.traffic().OpenFlow(sim.MakeFlowSpec(protocol));
     sim.RunFor(80ms);
     // This flow's commit makes the owner repeat its lost commit notice.
-    const auto second_acks = hold_acks_for(55ms);
+    const auto second_acks = HoldAcks(sim, 55ms);
     sim.traffic().OpenFlow(sim.MakeFlowSpec());
     sim.RunFor(1ms);
     sim.CutLinks({kShardA}, {kAllRouters});
@@ -140,6 +142,40 @@ TEST(BuddyTranslationTest, LateCommitEndsNoSessionThatTheBuddyHasUsed) {
     EXPECT_TRUE(!public_endpoint || sim.ProbeFlow(flow, Side::kServer));
     EXPECT_TRUE(sim.ProbeFlow(flow, Side::kVm));
   }
+}
+
+// The owner ends a TCP session after such a commit, but then falls silent before that record
+// arrives. The buddy, which cannot take over, gets the retransmitted SYN.
+TEST(BuddyTranslationTest, BuddyOpensNoConnectionThatItsSilentOwnerHasAbandoned) {
+  Options options;
+  options.shard.slice.first_packet_timeout = 100ms;
+  options.shard.slice.renewal_commit_timeout = 50ms;
+  OwnershipScenario sim(options);
+  sim.CutLinks({kAllShards}, {kStore});
+  const auto first_acks = HoldAcks(sim, 80ms);
+  const Flow& flow = sim.traffic().OpenFlow(sim.MakeFlowSpec());
+  sim.RunFor(80ms);
+  const auto second_acks = HoldAcks(sim, 55ms);
+  sim.traffic().OpenFlow(sim.MakeFlowSpec());
+  sim.RunFor(55ms);
+  const auto log_loss = sim.network().DropMessages(SelectReplicationMessages(
+      kShardA, kShardB,
+      [](const auto& message) { return std::holds_alternative<replication::Segment>(message); }));
+  for (const auto acks : {first_acks, second_acks}) {
+    sim.network().RemoveRule(acks);
+    sim.RunFor(3ms);
+  }
+  const auto silence = sim.network().DropMessages(
+      {.from = {kShardA}, .to = {kShardB, kAllRouters}, .both_ways = true});
+  sim.RunFor(900ms);
+  sim.traffic().SendPacket(flow, Side::kVm);
+  sim.RunFor(50ms);
+  const bool is_established = flow.is_established;
+  for (const auto rule : {log_loss, silence}) sim.network().RemoveRule(rule);
+  sim.RunFor(1s);
+  ASSERT_EQ(sim.GetSlice(OwnershipScenario::kSlice).epoch, 1);
+  EXPECT_TRUE(!is_established || sim.ProbeFlow(flow, Side::kServer));
+  EXPECT_TRUE(sim.ProbeFlow(flow, Side::kVm));
 }
 
 }  // namespace

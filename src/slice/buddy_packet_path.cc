@@ -11,6 +11,8 @@ namespace {
 bool CanTranslate(const TransitPacket& packet, const nat::Session& session) {
   using packet::PacketKind;
   const PacketKind kind = packet.view.kind;
+  // The owner may have ended the session because no SYN of it has left, in a record that is late.
+  if (packet.IsOutbound() && packet.view.IsInitialSyn()) return false;
   // An outbound error can be a message of the host agent.
   if ((kind == PacketKind::kIcmpError && packet.IsOutbound()) ||
       (packet.CanOpenSession() &&
