@@ -99,3 +99,12 @@ Three valid runs in a row are still missing. In the first three runs the hypervi
 | The same, seed 3 | 0.02 | Within the limit | 5 | 354 | Valid, but failed |
 
 All failed the target tier. The valid run missed one bound: the 99th percentile of steady first packets was 1.85 ms, against 1 ms. The bound of 400 stranded packets was set without a measurement.
+
+A simulated host used to poll its agent after every packet, which cost over a tenth of a generator's time with 24 routers. It now does so only on events and deadlines, as a real host does.
+Three more runs followed on 5572608d, with `/dev/cpu_dma_latency` at 0 and at most 0.21 vCPUs of steal time. No flow broke, and the 99th percentile of first packets was 0.75 to 0.80 ms.
+
+| Seed | Lost packets | Stranded | Verdict |
+|---|---|---|---|
+| 1 | 3 | 358 | Invalid: one generator neither ran nor waited for a CPU for 100 ms |
+| 2 | 9 | 297 | Valid, and passed the target tier |
+| 3 | 8 | 418 | Valid, but over the bound of 400 stranded packets |
