@@ -126,6 +126,23 @@ TEST(SlowWorkerTest, IterationsLongerThanTheHeartbeatTimeoutChangeNoRouteAndNoOw
   for (const Flow& flow : sim.traffic().flows()) EXPECT_EQ(flow.undelivered_count, 0);
 }
 
+TEST(SlowWorkerTest, OwnerReturnsToItsPreferredBuddyOnlyOnceItIsOnTime) {
+  Scenario sim({.shard_count = 3});
+  sim.RunFor(1s);
+  const Node owner = sim.GetOwner(kSlice);
+  const Node buddy = sim.GetBuddy(kSlice);
+  sim.cluster().CrashNode(buddy);
+  sim.RunFor(1s);
+  sim.cluster().GetWorker(owner).SetIterationDuration(40ms);
+  sim.cluster().StartNode(buddy);
+  sim.RunFor(8s);
+  EXPECT_NE(sim.GetBuddy(kSlice), buddy);
+
+  sim.cluster().GetWorker(owner).SetIterationDuration(0s);
+  sim.RunFor(8s);
+  EXPECT_EQ(sim.GetBuddy(kSlice), buddy);
+}
+
 TEST(PollBudgetTest, WorkersThatRunOneSlicesTimersInEachIterationRecoverFromACrash) {
   Scenario sim({.shard_count = 3});
   sim.RunFor(1s);

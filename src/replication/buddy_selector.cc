@@ -91,7 +91,8 @@ std::optional<store::ReplicaId> BuddySelector::FindFailbackTarget(Time now, bool
 }
 
 std::optional<store::ReplicaId> BuddySelector::FindBetterBuddy(Time now) {
-  if (native_replica_ == record_.buddy) return std::nullopt;
+  // The snapshot is optional, and would take a late worker's time from new flows and from acks.
+  if (native_replica_ == record_.buddy || context_.environment.IsLate()) return std::nullopt;
   for (size_t rank = 0; rank < std::min(candidates_.size(), kMaxWatchedCandidateCount); ++rank) {
     const auto& [replica, eligibility, shares_failure_domain] = candidates_[rank];
     if (replica == record_.buddy || eligibility != Eligibility::kFull) break;

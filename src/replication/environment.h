@@ -48,6 +48,8 @@ class Environment {
   virtual bool IsCutOff() const { return GetHealth() == Health::kUnusable; }
   // Whether the worker's tables take more sessions, besides those that are in transit to it.
   virtual bool HasTableRoom() const { return true; }
+  // Whether the worker is so short of CPU time that its iterations are late.
+  virtual bool IsLate() const { return false; }
   virtual UplinkReport GetUplinkReport() const = 0;
   // Whether a host is silent, and no other shard is reachable that could tell whether it is dead.
   virtual bool MayBeCutFromHost() const = 0;

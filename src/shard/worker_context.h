@@ -43,6 +43,7 @@ struct WorkerContext final : replication::Environment {
   replication::Health GetHealth() const override;
   bool IsCutOff() const override;
   bool HasTableRoom() const override { return data_path.HasTableRoom(); }
+  bool IsLate() const override { return links.GetWorkerSlowdown(now) > 1; }
   replication::UplinkReport GetUplinkReport() const override { return uplink_report; }
   bool MayBeCutFromHost() const override {
     return data_path.HasUnreachableHost() && peers.AreAllLinksDown();
