@@ -94,4 +94,4 @@ They were measured while the load tool's hosts sent no close notices (see `host-
 | Refusals over 2 s after the excess | 0 | 7 |
 | Failed bounds: broken flows, lost mappings, owner changes | None | None |
 
-[A worker's iteration](iteration-budget.md) has the cause and the fix.
+[A worker's iteration](iteration-budget.md#the-causes) has the causes and the fixes.

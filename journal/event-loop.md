@@ -67,3 +67,33 @@ once per 100 us. Commit 50db898 has it.
 It saved 4 to 6% and cost 0.3 ms on a first packet, which crosses five workers. A busy worker already
 batches by itself, because input accumulates during its iteration. That also means that CPU time below
 saturation says little: a shard is 96% busy at 87,000 packets/s and at ten times that rate.
+
+## Which input wakes a worker
+
+A nearly idle worker made 1,200 iterations a second and used 8% of a CPU on a busy machine. Each isolated input cost up to three: its own, a second read
+of the queue after 1 ms, and a control step within 2 ms. The second read also covered a lost wakeup, by delaying that packet for 1 ms.
+
+- The worker marks itself as sleeping after its last read. XDP tests that mark after it has submitted a record, and wakes the worker with a discarded record. No wakeup is lost,
+  and a running worker gets none.
+- Echoes, hellos and close notices wait for the next iteration, at most a heartbeat. So does the control step.
+- A first packet within 200 us of another, whose Create is in flight, waits for that ack or for a later packet.
+- The scan for deliveries takes half of the hosts' probe interval, which is 375 ms instead of 100 with 2,000 hosts.
+
+**The gain is not measured on an idle machine.** One local pair of runs had three shards at the peak's 6,000 flows/s each, on four saturated CPUs. It gave 82,000 and then 98,000 packets
+per shard CPU-second, but included cheaper sends, and the worker still made 7,000 iterations a second.
+
+At that rate the limit is the exchange with the buddy. Shares of a worker's 390 ms a second, before these changes:
+
+| Sending link datagrams | Sleeping and waking | Reading the socket | Sending SYNs and close acks | Probes and hellos | Control steps | Sessions and notices |
+|---|---|---|---|---|---|---|
+| 27% | 14% | 3% | 8% | 7% | 8% | About 25% |
+
+A batch of Creates costs three datagrams and four wakeups. A send takes 14 us here, including the receiver's kernel. Halving that needs batches over 500 us apart, which leaves
+no room under a first-packet p99 of 1 ms.
+
+| Considered, not built | Why not |
+|---|---|
+| Defer the commit notice until the next Create, and pass earlier replies to the worker | About 14% at most. With a near server every SYN-ACK would need the worker |
+| Queue commit notices for the buddy without a wakeup | About 9%. A reply that a router reroutes before the buddy's next iteration would wait for the takeover |
+| Fewer probes with 250 hosts | Their 2,000 a second are close to the 2,700 of 2,000 hosts, where a longer interval would exceed TCP's third retransmission |
+| Cancel the retransmission timer after each ack | Two more system calls for each batch, to save at most 500 wakeups a second |

@@ -58,3 +58,58 @@ of which polls took about half.
 | Input gets 8 ms after a long poll | 9 | No flow broke and no healthy slice moved. Recovery took 13 s, and quiet tenants lost first packets |
 
 So 2.7% is still beyond what meets every limit. At 4%, three runs then admitted 98 to 127% of the measured capacity, and recovered in 2.6 to 3.0 s.
+
+## The causes
+
+Those budgets did not hold: the test then failed five times in five, and at 2.5% the workers collapsed at 200 flows/s. This time `perf` sampled the starved workers,
+and temporary counters recorded their messages and the gaps between polls. Compilers kept the machine's load average at 40 to 170 throughout, which is a hard case.
+
+| A worker's 40 ms of CPU time in a second, before | Share |
+|---|---|
+| The limiter's SIGSTOP, which wakes every thread of the process | 15% |
+| Control steps, 35 a second | 12% |
+| Link datagrams, at 40 us each with cold caches | 12% |
+| Probes to 20 hosts, and their echoes | 11% |
+| Mailbox tasks, interrupts and link input | 10% |
+| Flows | 40% |
+
+So the margin was thin, but the collapses came from five feedback loops and one fault of the test. Retransmitted log segments, which I suspected, were 15 to 30 a second.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Polls between inputs kept heartbeats on time, but left the sockets unread beyond `ack_timeout`. A gap over 60 ms still moved routes and replayed copies | 43 to 53% of the time in polls; snapshots without a fault | They are gone. A worker that is repeatedly late multiplies its heartbeat timeout by up to 4, tells its peers and XDP, and probes hosts that much less often |
+| **The limiter** stopped and woke about 15 threads a shard, which ran before the worker in its 0.4 ms | Workers got 11 to 14 ms a second instead of 40, with gaps of 1 s | It stops only the workers, with ptrace |
+| An expired first packet took a slot of a batch. The packet that took its credit then waited as long | 150 packets read and none admitted, each second for 6 s | Expired packets count against no batch |
+| The credits fell by 4 in an iteration, or returned to their maximum when revocations emptied the queue | The worker read and revoked 4,000 packets a second | They fall by what it discards |
+| A new owner repeated its quota reports to 15 slices in every iteration | 760 messages a second | The interval is at least twice the log's round trip |
+| Repeated close notices stood before quota messages in one queue | Quiet tenants were refused for 2 to 3 s after every slice had a buddy | A worker that is late while it reads that queue skips the notices in it |
+
+A late worker also postpones the optional return to its preferred buddy.
+The slices' timers still end after one heartbeat interval. The flush after 16 datagrams and the third of the time for input are gone.
+
+| Tried or considered | Why not |
+|---|---|
+| A longer timeout after one late poll | One stall of 15 ms would double the detection time of a failure in the next second |
+| A longer timeout while the `kOverloaded` flag is set | A backlog of 2 ms sets it, also on a fast worker during a snapshot |
+| 16 first packets instead of 8 beside a backlog | No better in two runs at 2.5% |
+| Pacing all quota messages by the round trip | It also delayed first transmissions, and stretched a new ledger's wait for silent slices from 0.2 to 3.2 s |
+
+The price: a pause or hang of a worker that was already late is noticed after up to 240 ms instead of 60. XDP translates meanwhile, and a process's exit is still noticed at once.
+
+## Results, and the limit
+
+All runs had a load average of 55 to 216 on 32 vCPUs. None had an idle machine. The rows differ in the machine's load, so they are no ratios.
+
+| `test_overload.py` | Capacity, flows/s | Passed | Failures |
+|---|---|---|---|
+| 4%, load 65 to 170, steal mostly under 1 CPU | 4,000 to 5,400 | 8 of 11 | Only the 80%: 70 and 72% after the recovery, 79.9% before the crash |
+| 4%, later, load 115 to 216, steal up to 3.8 CPUs | 3,300 to 4,500 | 1 of 14 | Also recoveries of up to 8.5 s, quiet tenants' packets, and late refusals |
+| 4%, the new product under the SIGSTOP limiter, at that later load | 280 to 440 | 0 of 3 | A collapse, with broken flows in two |
+| 2.5%, before the last three changes | 1,100 to 2,100 | 0 of 8 | Recovery, quiet tenants' packets, and lost packets |
+
+**So much of the gain beside other load is the limiter's.** The first change alone, under SIGSTOP, gave one run that missed only the recovery time, and one collapse.
+
+- After the crash the survivors admit about 87% of their share, because each has 11 slices instead of 8. Two runs' capacities differ by up to 15% here, which exceeds the 7 points that leaves.
+- A second cluster that measured the capacity in the same seconds passed two of eight runs. Where `shardnat load` pins workers, both clusters share the CPUs. It was not kept.
+- Control steps (14%), link datagrams (11%) and status requests (5%) remain. A control step visits every slice, and any quota or activity message starts one. A deadline for each slice is the next step.
+- At 2.5% on that machine, the shard that took over admits under 10 flows/s for each tenant, and a quiet one offers 7.5.
