@@ -1,6 +1,8 @@
 // A flow that does not fit the fast path's tables is refused. A snapshot can still exceed them,
 // by a limited amount.
 
+#include <gtest/gtest-spi.h>
+
 #include "sim/scenarios/scenario.h"
 
 namespace shardnat::sim {
@@ -56,6 +58,20 @@ class FastPathCapacityTest : public testing::Test {
       MakeShortLeaseOptions({.fast_path_session_capacity = kCapacity, .worker_packet_rate = 1000})};
   const std::deque<Flow>& flows_ = sim_.traffic().flows();
 };
+
+// A known issue: tenants have fair shares of a slice's ports, but not of the tables.
+TEST(TableShareTest, TenantWithoutACapLeavesRoomForOthers) {
+  constexpr uint32_t kSessionCapacity = 256;
+  Scenario sim({.fast_path_session_capacity = kSessionCapacity});
+  const auto connect = [&](int tenant) {
+    return sim.ConnectFlow(sim.PlaceOnSlice({sim.GetVm(tenant)}, kFullSlice)).is_established;
+  };
+  uint32_t flow_count = 0;
+  while (flow_count <= kSessionCapacity && connect(1)) ++flow_count;
+  ASSERT_LE(flow_count, kSessionCapacity);
+  const bool is_other_tenant_admitted = connect(2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_other_tenant_admitted), "is_other_tenant_admitted");
+}
 
 TEST_F(FastPathCapacityTest, FlowIsRefusedWhileEitherReplicaIsFull) {
   ASSERT_EQ(sim_.GetOwner(SliceId{1}), sim_.GetBuddy(kFullSlice));
