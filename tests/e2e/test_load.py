@@ -124,7 +124,9 @@ def test_parts_keep_the_promises_through_a_cut_and_the_loss_of_a_failure_domain(
         "--shards-per-part=1", "--parts-per-domain=2", "--trace")
     metrics = check_report(result)
     assert json.loads(result.stdout)["runs"][0]["events"][1]["description"] == "crash 2 shard nodes"
-    assert metrics["refused_packet_count"] > 0
+    # The isolated shard refuses flows, unless its buddy wrote to etcd first. Then its four slices
+    # changed their owner, besides the eight of the crash.
+    assert metrics["refused_packet_count"] > 0 or metrics["owner_change_count"] >= 12
     assert metrics["route_change_count"] > 0
     assert metrics["clock_error_ms"] > 0
     breakdown = run_command(REPOSITORY / "scripts/load-breakdown", "--steady", "1", "3",
