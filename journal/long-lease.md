@@ -46,7 +46,8 @@ Now the next ordinary write removes it. A write of its own follows only for a sh
 
 Dormancy is a fourth `IdleState`, so a packet renews the session as it would an overdue one, without admission. The slice then raises its own quota, and the ledger grants less to others.
 A SYN or DNS query with a new number is a new flow and is admitted as usual. Any other UDP packet revives the session, because the host cannot tell a one-way stream from a new flow. A tenant can thus exceed its cap by its dormant UDP sessions.
-At first such a packet also bypassed the policy and a tenant's new dedicated addresses, which an outside check found after one plain crash. Now both apply unless the host has seen a reply.
+At first such a packet also bypassed the policy and a tenant's new dedicated addresses, which an outside check found after one plain crash. Now the policy applies unless the host has seen a reply.
+Applying the addresses' rules too changed the endpoint of 52 of 52 one-way flows at the end of a partition. A new `deny` still cuts such a flow.
 
 ### A reused tuple whose address is no longer allowed
 
@@ -57,7 +58,7 @@ The deposed owner translated the new connections with the old endpoints, and the
 |---|---|
 | Refuse the flow | A client with fixed ports cannot connect for 20 minutes after a plain crash |
 | Deliveries carry the epoch, and the host drops a RST from an older one than its SYN-ACK's | None for users, and probably the right fix. Not built: it changes the tunnel and the host's BPF program |
-| **Keep the endpoint while the lease has over 10 s left** | Such a flow can leave from a drained address, or from a shared one although its tenant has dedicated addresses |
+| **Keep the endpoint while a lease of over 10 s runs** | Such a flow can leave from a drained address, or from a shared one although its tenant has dedicated addresses |
 
 A held session's timer fires every 10 s. Firing all timers at a return would be exact, but would log a checkpoint of every active session at each planned change.
 
@@ -88,4 +89,5 @@ A buddy translates for 90% of the lease, so 15 minutes need 17. 20 minutes leave
 - A return does not shorten the wait of a withheld port.
 - If etcd fails between a proposal and its answer while the buddy works, all of the slice's sessions are retained until etcd answers or the lease ends. Its new flows are referred once the ports run out.
 - A shard that registers while etcd has lost its previous registration returns no earlier lease, so those expire. Seed 4000002015, whose lease is an hour, fails its final wait for that reason.
+- After `shard remove --force` of a shard that still runs, a reused tuple gets another slice. If a router then falls back to that shard, it resets the connection (12 of 12 in a check).
 - If etcd loses its data and no shard writes the record back, the list is lost too, and `slice reopen` relies on the operator.

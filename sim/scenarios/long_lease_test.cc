@@ -147,23 +147,19 @@ TEST(LongLeaseTest, NewConnectionOnADormantSessionIsAdmittedLikeAnyOther) {
   EXPECT_GT(sim.ConnectFlow(spec).refusal_count, 0);
 }
 
-TEST(LongLeaseTest, NewUdpFlowOnADormantSessionGetsNoDrainedAddressAfterTheReturn) {
+TEST(LongLeaseTest, OneWayFlowOfADeposedOwnerKeepsItsDrainedAddress) {
   Options options = MakeOptions();
   options.addresses_per_slice = 2;
   options.shard.slice.nat.timeouts.udp = 4s;
   LeaseScenario sim(options);
-  FlowSpec spec = sim.MakeFlowSpec(Protocol::kUdp);
-  spec.inside_port = 5000;
-  const Flow& flow = sim.ConnectFlow(spec);
-  ASSERT_TRUE(sim.AuditFlow(flow));
-  const Ipv4Address address = flow.public_endpoint->address;
-  sim.cluster().CrashNode(kShardA);
-  sim.RunFor(kShortExpiryTime);
-  AbortOnError(sim.administrator().DrainAddress(address, /*is_drained=*/true));
-  sim.cluster().StartNode(kShardA);
+  const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kUdp));
+  const Network::RuleId cut = sim.DeposeUnawareOwner();
+  AbortOnError(
+      sim.administrator().DrainAddress(flow.public_endpoint->address, /*is_drained=*/true));
+  sim.ExpectOutboundTraffic(flow, kShortExpiryTime);
+  sim.network().RemoveRule(cut);
   sim.RunFor(1s);
-  ASSERT_EQ(sim.cluster().ListSessions(sim.GetOwner(kSlice), kSlice).at(0).state, "dormant");
-  EXPECT_NE(sim.ConnectFlow(spec).public_endpoint.value().address, address);
+  sim.ExpectOutboundTraffic(flow, 1s);
 }
 
 TEST(LongLeaseTest, ReusedTupleKeepsADrainedAddressThatADeposedOwnerMayUse) {

@@ -135,11 +135,7 @@ void Admission::CreateSession(Time now, const TransitPacket& packet) {
 
 bool Admission::MayReuseAddress(Time now, const nat::Session& session) const {
   // A former replica would translate the new connection with the old endpoint, and so reset it.
-  const nat::Tick release_tick = sessions_.lifetimes().GetPortReleaseTick(session);
-  if (sessions_.lifetimes().GetNextCheckTick(sessions_.clock().ToTick(now) + 1, release_tick) <
-      release_tick) {
-    return true;
-  }
+  if (sessions_.lifetimes().IsHeldByLongLease(sessions_.clock().ToTick(now), session)) return true;
   return !table_.MustRefer(session.tenant) &&
          sessions_.ports().MayUseAddress(session.tenant, session.public_address);
 }

@@ -38,7 +38,7 @@ class Admission : private quota::QuotaDelegate {
   // may have a live session with nat::Session::has_ended, which it then revives.
   void AdmitPacket(Time now, const TransitPacket& packet);
   // Whether a new flow of its tenant may get the address of `session`. It must, while a lease on
-  // that lasts beyond the confirmation timeout.
+  // that is long and has not ended.
   bool MayReuseAddress(Time now, const nat::Session& session) const;
   // Deletes the live `session` at once, because its flow needs another. Its port is withheld while
   // a former replica may translate it.

@@ -84,9 +84,8 @@ void PacketPath::ChangeSession(Time now, const TransitPacket& packet, nat::Sessi
     case SessionChange::kDisplace:
       admission_.DisplaceSession(now, session, nat::EndReason::kVmDetached);
       break;
-    case SessionChange::kEndUnlessReusable:
-      if (context_.output.IsDenied(session.GetFlow()) ||
-          !admission_.MayReuseAddress(now, session)) {
+    case SessionChange::kEndIfDenied:
+      if (context_.output.IsDenied(session.GetFlow())) {
         logger_.EndSession(now, session, nat::EndReason::kIdleTimeout);
       }
       break;

@@ -67,7 +67,7 @@ SessionChange PlanSessionChange(const TransitPacket& packet, const nat::Session*
   if (marks.connection_number > session->connection_number) {
     return marks.is_previous_closed || is_dormant ? kEnd : kNone;
   }
-  return is_dormant && !marks.connection_number.IsSet() && !marks.is_answered ? kEndUnlessReusable
+  return is_dormant && !marks.connection_number.IsSet() && !marks.is_answered ? kEndIfDenied
                                                                               : kNone;
 }
 

@@ -33,7 +33,7 @@ enum class SessionChange : uint8_t {
   kDisplace,         // A VM that has taken over an inside address cannot use its predecessor's.
   kEnd,              // The packet opens the flow's next connection.
   // The packet may be a new flow on a dormant session, or a one-way flow that never stopped.
-  kEndUnlessReusable,
+  kEndIfDenied,
 };
 
 // For a packet that has just arrived, whose view may be invalid. Returns nullopt if the verdict
