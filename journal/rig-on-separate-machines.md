@@ -75,7 +75,7 @@ The records of single flows were not kept, only eight examples of each metric, s
 - All examples of broken flows are timeouts on the fourth of 16 generator machines, the saturated one. So the first three had no broken flow: no RST, changed endpoint or failed audit among 3/16 of the flows, on all slices. Nothing is known about the other twelve.
 - All examples of lost mappings are on the first generator machine. They were therefore not broken, and each was still open at the audit, which it passed. **These eight mappings were not lost.**
 - All eight are on shard-56's slices. It had handed them to shard-1 at 82 s, took them back at shard-1's crash at 100 s, and kept them until 231 s while its links flapped. The checker counts any later inbound outage of 200 ms, outside a scripted fault, against that crash.
-  A healthy buddy could have taken the slices, but shard-57 shared the machine. That is a defect in availability.
+  A healthy buddy could have taken the slices, but shard-57 shared the machine. That was a defect in availability, [since fixed](snapshot-arrays.md#snapshots-that-never-ended).
 
 A packet cost 38% more CPU on shards than with 8, 67% more on routers and 60% more in all, against a goal of 25%. That window of 15 s already had slices displaced by false takeovers.
 A router sends twice the probes for the same packets, and at a quarter of the rate such fixed costs weigh four times as much. No control with 64 shards has run.
