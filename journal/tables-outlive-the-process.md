@@ -58,6 +58,7 @@ cluster, like a paused one, until no record names it. Only fatal signals count, 
 |---|---|
 | Restart seeds | A restored, ended session got the deadline 0, which meant no timer, and kept its port. I first blamed the checker's limit. |
 | Seed 3000000045 | Each process repeats the table ids, so the owner missed a buddy's second restart, and expired a session whose packets only the buddy had seen. |
+| Seeds 5000002144 and 5000004590 | Saved releases name port indexes. If a session had preceded its prefix in a snapshot, the restored group numbered its addresses differently, and reused a quarantined port. The order is now saved. Those seeds reach it only on the build that found it, and no other test does |
 | A review | A destructor freed the saved cluster state, so SIGTERM lost the tables that SIGKILL kept. Every test had used SIGKILL. |
 | A review | The VM table was not pinned, so usage lacked what XDP had counted meanwhile. |
 

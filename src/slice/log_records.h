@@ -21,6 +21,8 @@ inline constexpr uint8_t kClosureRecordType = nat::kRecordTypeLimit + 2;
 inline constexpr uint8_t kVmLocationRecordType = nat::kRecordTypeLimit + 3;
 inline constexpr uint8_t kRateBucketRecordType = nat::kRecordTypeLimit + 4;
 inline constexpr uint8_t kAddressRecordType = nat::kRecordTypeLimit + 8;
+// Only saved. It lists addresses in the order of their port indexes.
+inline constexpr uint8_t kAddressOrderRecordType = nat::kRecordTypeLimit + 15;
 
 // Writes `type` and `message`, which must fit, to `output`. Returns the size.
 inline size_t WriteRecord(uint8_t type, const google::protobuf::MessageLite& message,

@@ -98,6 +98,9 @@ Time ReplicatedTable::CompactSavedRecords(Time now) {
   constexpr size_t kExtraBytesPerSession = 16;
   if (saved_records_.IsRewriteDue(kExtraBytesPerSession * sessions().GetSessionCount())) {
     saved_records_.StartRewrite();
+    if (has_early_address_) {
+      SaveAddressOrder(0, [&](Bytes record) { saved_records_.AppendToRewrite(now, record); });
+    }
     compaction_ =
         std::make_unique<TableSnapshotReader>(*this, context_.output, /*includes_sessions=*/false);
   }
@@ -115,9 +118,24 @@ Time ReplicatedTable::CompactSavedRecords(Time now) {
 
 absl::Status ReplicatedTable::ApplyRecord(Time now, Bytes bytes,
                                           replication::RecordPosition position) {
+  const std::vector<Ipv4Address>& addresses = sessions().GetPortSpace().addresses();
+  const size_t address_count = addresses.size();
   RETURN_IF_ERROR(ApplyToPart(now, bytes, position));
   SaveRecord(now, bytes);
+  if (addresses.size() > address_count && bytes.front() < nat::kRecordTypeLimit) {
+    has_early_address_ = true;
+    SaveAddressOrder(address_count, [&](Bytes record) { SaveRecord(now, record); });
+  }
   return absl::OkStatus();
+}
+
+void ReplicatedTable::SaveAddressOrder(size_t first_index, absl::FunctionRef<void(Bytes)> save) {
+  for (const Ipv4Address address :
+       std::span(sessions().GetPortSpace().addresses()).subspan(first_index)) {
+    std::array<uint8_t, 1 + sizeof(address.value)> record{kAddressOrderRecordType};
+    Store32(&record[1], address.value);
+    save(record);
+  }
 }
 
 absl::Status ReplicatedTable::ApplyToPart(Time now, Bytes bytes,
@@ -127,6 +145,10 @@ absl::Status ReplicatedTable::ApplyToPart(Time now, Bytes bytes,
   if (type == kVmLocationRecordType) return ApplyVmLocations(bytes, context_.output);
   if (type == kRateBucketRecordType) return rate_buckets_.ApplyRecord(now, bytes);
   if (type == kAddressRecordType) return addresses_.ApplyRecord(bytes);
+  if (type == kAddressOrderRecordType && bytes.size() == 1 + sizeof(uint32_t)) {
+    has_early_address_ = true;
+    return sessions().AddAddresses({{Load32(&bytes[1])}});
+  }
   if (type == kClosureRecordType) return closure_.ApplyRecord(now, bytes);
   if (type != kVersionFloorRecordType) {
     return nat_.applier().ApplyRecord(now, bytes, position);

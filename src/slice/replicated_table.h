@@ -78,6 +78,9 @@ class ReplicatedTable : private nat::SessionDelegate {
   std::unique_ptr<replication::SnapshotReader> StartSnapshot() const;
 
  private:
+  // Saved releases name port indexes, so a restored table must number its addresses as this one
+  // does. Passes the records for the addresses from `first_index` on to `save`.
+  void SaveAddressOrder(size_t first_index, absl::FunctionRef<void(Bytes)> save);
   absl::Status ApplyToPart(Time now, Bytes bytes, replication::RecordPosition position);
   uint64_t AppendRecord(Bytes record) override;
   void HandleFirstSession(VmId vm) override;
@@ -99,6 +102,7 @@ class ReplicatedTable : private nat::SessionDelegate {
   MapVersion version_floor_ = 0;
   bool holds_slice_ = false;
   std::unique_ptr<replication::SnapshotReader> compaction_;
+  bool has_early_address_ = false;  // In a snapshot, a session has preceded its prefix.
   replication::Log* log_ = nullptr;
   SessionObserver* observer_ = nullptr;
   replication::LogIndex last_record_index_ = 0;
