@@ -103,14 +103,14 @@ The price: a pause or hang of a worker that was already late is noticed after up
 | `test_overload.py` | Capacity, flows/s | Passed | Failures |
 |---|---|---|---|
 | 4%, load 65 to 170, steal mostly under 1 CPU | 4,000 to 5,400 | 8 of 11 | Only the 80%: 70 and 72% after the recovery, 79.9% before the crash |
-| 4%, later, load 85 to 160, steal up to 3.8 CPUs | 2,400 to 4,700 | 5 of 18 | Also late recoveries, quiet tenants' packets, late refusals, and three runs in which healthy slices moved |
+| 4%, later, load 85 to 160, steal up to 3.8 CPUs | 2,400 to 4,700 | 5 of 21 | Also late recoveries, quiet tenants' packets, late refusals, and at least four runs in which healthy slices moved |
 | 4%, the new product under the SIGSTOP limiter, at that later load | 280 to 440 | 0 of 3 | A collapse, with broken flows in two |
 | 2.5% | 1,100 to 2,100 | 0 of 12 | Recovery, lost packets, and at times broken flows |
 
 **So much of the gain beside other load is the limiter's.** The first change alone, under SIGSTOP, gave one run that missed only the recovery time, and one collapse.
 
 - After the crash the survivors admit about 87% of their share, because each has 11 slices instead of 8. Two runs' capacities differ by up to 15% here, which exceeds the 7 points that leaves.
-- Slices moved under 3.4 CPUs of steal, and twice with almost none. In one of those, all workers were silent for about 1 s together. That was not traced. The limiter's debt has no bound,
+- Slices moved under 3.4 CPUs of steal, and three times with little. In one of those, all workers were silent for about 1 s together. That was not traced. The limiter's debt has no bound,
   so 20 ms of another process's softirqs on a worker's thread would stop it for 0.5 s.
 - A second cluster that measured the capacity in the same seconds passed two of eight runs. Where `shardnat load` pins workers, both clusters share the CPUs. It was not kept.
 - Control steps (14%), link datagrams (11%) and status requests (5%) remain. A control step visits every slice, and any quota or activity message starts one. A deadline for each slice is the next step.
