@@ -29,7 +29,7 @@ own: its queues, its unanswered probes, and frequent rewrites of the saved recor
 
 ## What changed
 
-Shares are of the two profiles, and instructions are for each connection. No step was timed on an idle machine.
+Shares are of the two profiles, and instructions are for each connection. Only the sum was timed on an idle machine.
 
 | Change | Before | After |
 |---|---|---|
@@ -59,8 +59,19 @@ eight workers. The rig now reports the fraction of the load that it generated.
 
 ## Results
 
-The sum has not been timed on an idle machine. Among compilers, the best 3 s trials took 8.8 to 9.9 us at 88,000 connections/s, before acks were collected, against 17.7 to 19.0 us
-at 52,000 at the start. The worst took several times that, when other programs starved the rig's switch and slices moved.
+Three runs of c6187530 on an idle 32-vCPU AMD EPYC VM, with the new rig. The workers were 100% busy, and the generator offered the whole load.
+
+| Connections/s of one worker | 1 | 2 | 3 |
+|---|---|---|---|
+| 5 s to 10 s, before any close | 123k | 120k | 117k |
+| 10 s to 15 s | 106k | 77k | 73k |
+| **30 s to 50 s** | **88k** | **73k** | **76k** |
+
+**The goal is missed: a connection takes 13 us.** The earlier version was not run on the new rig. On the old one it opened 92,000 to 102,000 a second before any close, and completed
+55,000 (50,000 to 66,000). So how much of the difference is the rig's is unknown, and the runs still vary by a fifth. Four workers and `tier_new_flows` were not run.
+
+Among compilers, the best 3 s trials below saturation had taken only 8.8 to 9.9 us, at 88,000 connections/s. So saturation may itself be costly: first packets then wait 100 ms and leave
+the cache, and iterations take 8 instead of 32 of them while other input remains. That was not traced, and is the next thing to measure, with the same rig at lower loads.
 
 ## The limit
 
@@ -69,7 +80,7 @@ at 52,000 at the start. The worst took several times that, when other programs s
 - **Prefetches take over a fifth of the time**, 2.8 us. They miss the TLB, and a VM's page walk has two levels.
 - **The kernel takes a quarter**: a socket buffer for each SYN, and the replication datagrams.
 - **A /26 has ports for 164,000 connections/s**, and XDP passes a worker 100,000 messages of hosts a second (`fast_path.worker_packet_rate`). The rig's traffic has about 0.6 for each connection (computed).
-- **`tier_new_flows` cannot reach twice the peer** while the worker alone takes about 8 us, because that is the whole budget at the peer's 64,000 connections/s.
+- **`tier_new_flows` cannot reach twice the peer** while the worker alone takes 13 us, because 7.8 us is the whole budget at the peer's 64,000 connections/s.
 
 ## What failed, or was not built
 
