@@ -80,6 +80,19 @@ The model lost its sets of older leases: a wait ends every lease, and those that
 
 A buddy translates for 90% of the lease, so 15 minutes need 17. 20 minutes leave a margin, and an hour needs `70m`. The ports that a loss retains do not depend on the length, only the time for which it retains them.
 
+**The default was 20 minutes for some commits from 9e34485a, and is 10 s again.** An outside check on real processes found no double binding, misdelivery or wrong `whois` in 17 long faults with 73,000 reused ports.
+But these wrong answers remained, and the first needs only one ordinary failure:
+
+| Steps, with a lease of 20 minutes | Result |
+|---|---|
+| Open UDP flows and let them idle out. Lose their owner's machine. Run `address allocate --wait`. Open flows on the same tuples | 50 of 100 got shared addresses |
+| Cut a shard off with one router, while one-way UDP flows go on through both. Add a `deny` rule for them, and heal the cut | 43 of 43 were cut, although rules apply only to new flows |
+| Cut a shard off with one router, and `shard remove --force` it. Reuse its tuples, and crash the other router | 12 of 12 were reset, and none with 10 s |
+| In the same cut, `session delete` | It reported 46 deleted, which the former replica still forwarded 27 s later |
+
+All come from one gap: a host uses a former replica without knowing it. If deliveries and outbound packets carried the epoch of the flow's session, a former replica could refuse a newer connection, and the owner could give it any endpoint.
+Tests that wait for a lease's end already pin 10 s, so the default can change with one line once that is built.
+
 ## Limits
 
 - While a slice has no buddy, nothing commits. So during the outage itself, its closed connections still count against their caps.

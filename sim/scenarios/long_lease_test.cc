@@ -80,8 +80,10 @@ void ExpectFlowsToContinue(Options options, Node lost_shard, Duration duration) 
   EXPECT_TRUE(sim.TryNewFlow());
 }
 
-TEST(LongLeaseTest, FlowsContinueForFifteenMinutesByDefault) {
-  for (const Node shard : {kShardA, kShardB}) ExpectFlowsToContinue({}, shard, 15min);
+TEST(LongLeaseTest, FlowsContinueForFifteenMinutes) {
+  Options options;
+  options.shard.replication.lease = 20min;
+  for (const Node shard : {kShardA, kShardB}) ExpectFlowsToContinue(options, shard, 15min);
 }
 
 TEST(LongLeaseTest, FlowsContinueForAnHourWithoutTheStoreAndEitherReplica) {
