@@ -64,7 +64,10 @@ def test_all_shards_restart_at_once(start_cluster, start_traffic, has_etcd):
     print(f"the longest gap was {traffic.get_max_gap_s():.3f} s")
     traffic.open_flows(60)
     traffic.audit_flows()
-    assert all(count_events(cluster, shard, "tables_restored") == 1 for shard in SHARDS)
+    # With etcd, the first two shards can have replaced the third before it starts.
+    restore_counts = sorted(count_events(cluster, shard, "tables_restored") for shard in SHARDS)
+    assert restore_counts == [1, 1, 1] or (has_etcd and restore_counts == [0, 1, 1])
+    assert not any(count_events(cluster, shard, "tables_discarded") for shard in SHARDS)
     assert_no_slice_was_reset(cluster)
 
 
