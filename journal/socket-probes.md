@@ -97,6 +97,13 @@ After a reboot no entry remains, so each session of the host's VMs stayed until 
 The VM's ACK replaces those numbers, and only the server's RST closes. That ends every connection whose server closes, retransmits or sends a keepalive.
 An idle server's connection still needs `vm detach`, because only the operator knows that the VM has restarted.
 
+## A probe that takes the turn of a repeated SYN-ACK
+
+A Fast Open connection stalled for 60 s in about one of 150 runs of the churn test, and for 20 s in ten of ten longer runs with 3% loss. In the three that I traced, the VM had dropped the server's first data, and its handshake ACK was lost.
+Linux answers one out-of-window segment in 500 ms. Probes and repeated SYN-ACKs both double their intervals, so each probe came 0.4 s before a SYN-ACK, and the host consumed the only answer.
+The handshake then ended after 7 s or more. Now an answer passes if a SYN-ACK has arrived since the VM's last segment.
+Seven of ten such runs, of about 20,000 connections each, still had a stall of 20 s. The four that I traced had lost three or more packets, and no probe took part.
+
 ## Churn
 
 A model tester's workload, on four VMs: plain, lossy, masquerading, and behind a stateful firewall. Leftovers are counted 4 to 5 minutes after the last close.

@@ -6,7 +6,7 @@ namespace shardnat::host {
 namespace {
 
 // Increment it with every change of TcpConnection or DnsExchange. Other versions are not imported.
-constexpr uint32_t kSerializedFlowVersion = 8;
+constexpr uint32_t kSerializedFlowVersion = 9;
 constexpr size_t kStateIndex = 4;
 static_assert(sizeof(DnsExchange) <= sizeof(TcpConnection) &&
               sizeof(TcpConnection) <= sizeof(SerializedFlow) - kStateIndex * sizeof(uint32_t));

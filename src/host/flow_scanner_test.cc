@@ -418,6 +418,21 @@ TEST_F(FlowScannerTest, UnansweredProbeConsumesNoDataKeepaliveOrAbort) {
   }
 }
 
+TEST_F(FlowScannerTest, AnswerToAProbeReachesAServerThatHasRepeatedItsSynAck) {
+  constexpr TcpSegment kVmAck{100, 100, 500, 0, tcp::kAck};
+  OpenConnection();
+  DeliverSegment({500, 501, 100, 0, tcp::kAck});  // Fast Open data that the VM has dropped.
+  DeliverSegment({499, 500, 100, 0, tcp::kSyn | tcp::kAck});
+  const auto answer_next_probe = [&] {
+    vm_probes_.clear();
+    for (const Time end = now_ + 60s; vm_probes_.empty() && now_ < end;) RunFor(10ms);
+    EXPECT_EQ(vm_probes_.size(), 1);
+    return SendSegment(kVmAck);
+  };
+  EXPECT_EQ(answer_next_probe(), FlowAction::kForward);
+  EXPECT_NE(answer_next_probe(), FlowAction::kForward);
+}
+
 TEST_F(FlowScannerTest, HalfClosedTimeoutAppliesToExistingConnectionsOnceItIsSet) {
   OpenConnection();
   SendPacket({MakeId(Protocol::kTcp, 443), {100, 101, 500, 0, tcp::kFin | tcp::kAck}});

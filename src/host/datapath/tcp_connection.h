@@ -84,7 +84,7 @@ class TcpConnection {
 
   // For any other segment from the VM.
   void TrackOutbound(const TcpSegment& segment, bool is_after_pause) {
-    is_in_ack_run_ = false;
+    is_in_ack_run_ = is_syn_ack_repeated_ = false;
     has_seen_reset_ |= segment.HasFlag(packet::tcp::kRst);
     if (segment.HasFlag(packet::tcp::kRst)) return TrackOutboundReset(segment);
     if (!segment.HasFlag(packet::tcp::kAck) || !SelectConnection(segment)) return;
@@ -125,6 +125,7 @@ class TcpConnection {
     const bool continues_run = (is_redundant_ack && is_in_ack_run_) ||
                                (is_late_original && is_in_data_run_ && !is_after_pause);
     has_seen_reset_ |= segment.HasFlag(packet::tcp::kRst);
+    is_syn_ack_repeated_ |= has_vm_acked_ && segment.HasFlag(packet::tcp::kSyn);
     is_handshake_ack_overdue_ |=
         is_tracking_ && segment.HasFlag(packet::tcp::kSyn) && (is_after_pause || is_syn_pending_);
     if (segment.HasFlag(packet::tcp::kRst)) {
@@ -233,6 +234,8 @@ class TcpConnection {
     if (!IsProbeAnswer(segment, remote_ack_, vm_end_)) return false;
     // A RST proves nothing: a NAT in the VM may have lost a state that its socket will restore.
     if (segment.HasFlag(packet::tcp::kRst)) return true;
+    // The server needs this ACK. Linux sends one in 500 ms, so a probe can take the SYN-ACK's turn.
+    if (is_syn_ack_repeated_) return false;
     TrackOutbound(segment, /*is_after_pause=*/true);
     has_seen_reset_ = false;
     return true;
@@ -497,6 +500,7 @@ class TcpConnection {
   bool has_only_remote_numbers_ : 1 = false;  // Excludes `is_tracking_` and `has_syn_`.
   bool is_tracking_ : 1 = false;
   bool is_handshake_ack_overdue_ : 1 = false;
+  bool is_syn_ack_repeated_ : 1 = false;  // Since the VM's last segment.
   bool has_vm_acked_ : 1 = false;
   bool is_confirmed_ : 1 = false;  // The remote endpoint has acknowledged a tracked number.
   bool has_vm_fin_ : 1 = false;    // At `vm_end_`.
