@@ -1,6 +1,6 @@
 # A saturated network must not outlast its cause
 
-**Problem.** Two [runs on separate machines](where-the-time-goes.md#the-collapse) collapsed and never recovered, with no CPU saturated. Slices changed their owners every 1 to 3 s.
+**Problem.** Two [runs on separate machines](where-the-time-goes.md#the-collapses) collapsed and never recovered, with no CPU saturated. Slices changed their owners every 1 to 3 s.
 
 The simulator repeats that. Four machines with two shards each carry about 13 MB/s each, through one queue for both directions. One machine is lost for 10 s, which doubles the load of another.
 Even at a capacity of 21 MB/s the loss went on long after the machine had returned, in all 12 combinations of capacity and queue length, with up to 800 owner changes in 37 s.
