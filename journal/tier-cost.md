@@ -1,7 +1,7 @@
 # The cost of the XDP tier
 
 The first runs of `tier_mixed` saturated at about 450,000 packets/s on two CPUs, and had a p99 of 3.9 ms at every rate. The target is 4 times
-Linux NAT's packets per CPU-second. **It is missed, and so is 2 times.**
+Linux NAT's packets per CPU-second. **It is missed, and so is 2 times.** [The last section](#after-release-060) has the latest measurements.
 
 Three runs of the finished rig on an undisturbed VM gave 1.44, 1.38 and 1.37. The sweeps had suggested 1.7, probably because their coarse steps
 and single trials understated the peer. Without a router, one sweep gave 389k per CPU-second where the tier had 289k.
@@ -57,3 +57,89 @@ The first guess for the delay was a scheduler time slice, but moving the workers
 - Above 900,000 packets/s most loss is in the ring from a shard to the rig's switch, for an unknown reason. At 1.2M/s, with 0.6% loss, the tier reaches 366k.
 - In `tier_new_flows` a third of the packets pass a worker, so its pauses set the p99: 4 ms at 5,000 connections/s. One CPU of workers completes 44,000 a second.
 - A SYN-ACK still goes to the worker.
+- Release 0.5.0's other cases, not repeated since: `direct_mixed` 1.40 times the peer (0.73 to 2.33) on a contended VM, against a target of 6; four receive queues
+  2.66M small packets/s, 3.4 times one, against 3.5; 254 MiB resident for 187,500 sessions and the buddy's replica.
+
+## After release 0.6.0
+
+At b697e1c0, three runs of `tier_mixed` gave 1.04, 1.34 and 0.91 times the peer. Release 0.6.0, alternating with them on its own version of the rig, gave 0.88, 1.40 and 1.45.
+No vCPU was withheld (under 0.4 s in all for each run). Three such runs show neither a gain nor a regression.
+
+Three of the six searches ended at 579,000 packets/s, which means that they failed the first rate, 600,000, and passed every later one. A transient after the start
+may cap those results, because the search never retries a failed rate. That was not checked.
+
+### A packet's time beside the limits
+
+In ns for each packet of the tier, as lost by the spinners. The limits are those of saturated prototypes that create no sessions, on another VM of the same type
+with Linux 7.3: one XDP pass with NAT for a shard, and the same with a copy for a router.
+
+| CPUs | The two runs at 579k/s | The run at 905k/s | Limit |
+|---|---|---|---|
+| The router's queue | 1,176; 1,015 | 805 | 850 |
+| Both shards' queues | 2,571; 2,008 | 1,552 | 710 |
+| Workers | 1,261; 1,247 | 825 | |
+| Other threads | 134; 196 | 82 | |
+| Total | 5,141; 4,466 | 3,262 | 1,560 |
+
+One profile with all queues on one CPU, at 380k/s on a busy development machine, in ns for a packet:
+
+| Part | ns |
+|---|---|
+| veth's first access to a frame, on two hops | 460 |
+| The session lookup's two dependent cache misses | 450 |
+| The rest of the translator | 350 |
+| Interrupts that wake workers | about 320 |
+| The router's program; its copy | 185; 156 |
+| Hash lookups of next hops | 100 |
+
+### What stands in the way
+
+- **Two XDP passes exceed the target's budget.** At this peer's 228k, 4 times allows 1,100 ns. The limits add up to 1,560 ns, or 2.8 times, with no worker.
+- **Fixed costs dominate.** The three queues' CPUs are 1.19 CPUs busy at 100k/s and 2.42 at 700k/s (below). The router is at its limit at 905k/s,
+  but the shards split the load over two CPUs, pay that cost twice, and take 2.2 times theirs.
+- **Workers take a quarter**, 0.72 to 0.75 CPU at both 579k/s and 905k/s.
+- **Fewer CPUs lower the rate within the limits**, so no layout with a router was much cheaper.
+
+Not tried: reusing confirmed copy chunks so that they stay in the cache, and a session index that hosts echo.
+
+### Layouts
+
+**A gain from a layout is the rig's, not the product's.** One ladder of rates for each, on the code of aa912961 and an idle 32-vCPU VM with Linux 6.18:
+
+| Layout of receive queues | Packets per CPU-second at the highest rate within the limits | Saturated |
+|---|---|---|
+| The peer | 209k at 200k/s | |
+| The rig's: three moderated CPUs | 206k at 700k/s | |
+| All on one unmoderated CPU, like the peer | 232k at 400k/s | 294k at 525k/s |
+| The same with four queues for each node | Collapsed at 400k/s | |
+| Router and shards on two unmoderated CPUs | 210k at 550k/s | |
+| The same, moderated | 229k at 550k/s | |
+| No router, one unmoderated CPU | 376k at 700k/s | 511k |
+
+In the rig's layout at 700k/s, the busy CPUs were: workers 0.86, other threads 0.10, router 0.77, shards 0.82 and 0.83. At 100k/s they were 0.35, 0.06, 0.46, 0.32 and 0.41.
+With the workers on the queues' one CPU too, a separate trial saturated at about 280k/s.
+
+Three later ladders of b697e1c0's code, on a slower and contended VM (its vCPUs waited 5 to 31 s in each run), did not reach those figures. With one unmoderated CPU,
+none met the limits at 400k/s, the first step above 100k/s. Without a router they gave 111k, 281k and 225k, beside the peer's 110k, 176k and 152k.
+
+### An XDP change without a measurable gain
+
+The change matches a bucket's tags in 64-bit words, loads a VM's cache lines early, and moves the router's atomic count before its copy. **It was not merged.**
+Medians and ranges of three alternating runs on that contended VM (4 to 37 s of waiting):
+
+| | Without | With the change |
+|---|---|---|
+| `fastpath_benchmark`, 200,000 sessions, outbound, ns | 1,256 (904 to 1,414) | 1,045 (895 to 1,594) |
+| The same, inbound | 1,140 (977 to 1,355) | 948 (905 to 1,792) |
+| One session, outbound | 640 (596 to 841) | 669 (585 to 808) |
+| Highest delivered rate, all queues on one CPU | 422k (272k to 433k) | 300k (277k to 387k) |
+| The same without a router | 539k (474k to 541k) | 541k (528k to 591k) |
+
+All ranges overlap, and only the inbound median lies outside the range without the change. A decision needs an idle VM.
+
+### The cost of usage counting
+
+In the same runs, `fastpath_benchmark --benchmark_filter=Translate` was also built without the translator's `CountPacket()`. With 200,000 sessions, six pairs
+(three runs, both directions) differed by a median of 79 ns, or **1.8% of `tier_mixed`'s 4,466 ns**. But they range from -229 to 368 ns (-5% to 8%), so the cost
+is not distinguishable from zero. With one session the median was 17 ns. With the XDP change, the build without counting was the slower one in four of six pairs.
+This covers only the XDP program, not the workers' collection of the counts.
