@@ -46,11 +46,11 @@ A takeover is such a write, so this could break the 3 s of P1.
 | 2 | A read-only transaction is linearizable, so it may renew a lease. | 3.4.20 to 3.4.41 can return stale data after a member was paused (issue 20418). Debian's 3.4.23 is in that range. Not reproduced. | Such a transaction carries a deletion of a key that never exists, which sends it through the Raft log. It costs an fsync and no revision, and works over quota, where a put would not. |
 | 3 | A watch never repeats an event. | Fixes for duplicated and rewound events are in 3.4.24 and 3.4.25. A shard would take an old event for data loss. Not reproduced. | `WatchCursor` drops them. |
 | 4 | A watch on a healthy member makes progress. | etcd promises no bound. | A watch that is behind the previous probe's revision schedules a listing. |
-| 5 | A failed transaction needs no message. | Over its quota etcd serves reads and watches but refuses every takeover, and no log named the cause. | The cause is logged every 10 s. docs/etcd.md names the metric to alert on. |
+| 5 | A failed transaction needs no message. | Over its quota etcd serves reads and watches but refuses every takeover, and no log named the cause. | The cause is logged every 10 s. The metric to alert on is `etcd_mvcc_db_total_size_in_bytes`, against `etcd_server_quota_backend_bytes`. |
 | 6 | A rejection after one attempt means that nothing was written. | libcurl may itself repeat a request on a reused connection (from memory). No caller relied on it. | The flag is removed and the contract says so. |
 | 7 | A change can be confirmed by reading it back. | If that listing failed, an applied change was reported as failed. | `ApplyChange` adds its writes to the state that it planned from. |
 | 8 | A listing fits the 600 ms of `status`. | Barely, with 40,000 tenants. | A listing can leave out the tenants. |
-| 9 | Any etcd 3.4 works. | With TLS, 3.4.16 hangs at the 251st watch; 3.4.23 served 400. With `--config-file` the gateway is off. After `auth enable` it refuses our certificates. | docs/etcd.md; the error for status 404 names the setting. |
+| 9 | Any etcd 3.4 works. | With TLS, 3.4.16 hangs at the 251st watch; 3.4.23 served 400. With `--config-file` the gateway is off. After `auth enable` it refuses our certificates. | docs/requirements.md; the error for status 404 names the setting. |
 
 ### Confirmed, or left as it is
 

@@ -1,7 +1,7 @@
 # An independent audit with kernel sockets
 
 The simulator and `shardnat load` use simulated endpoints and were written beside the gateway, so they can share its
-wrong assumptions. [The audit](../docs/audit.md) was written from the documentation alone.
+wrong assumptions. [The audit](../docs/testing.md#the-audit) was written from the documentation alone.
 
 ## When a flow is live
 

@@ -37,3 +37,10 @@ chunks. A change of a timeout still rebuilds a slice's timeout policy from all r
 The end-to-end test of the listings, with 20,000 capped tenants on three shards, once stayed unhealthy for 30 s. A new owner
 applied all limits in one call, missed its heartbeats and was replaced, and so was the next. With the load average near 150,
 one start caused 88 takeovers in 0.3.0, and 63 and 55 with paging. Applying 256 limits in each poll left none in a run beside the last.
+
+## Sizes of requests
+
+- Each placement change writes the whole map: 131 kB, plus 2 to 4 bytes for each previous holder of each bucket. It exceeds etcd's 1.5 MiB only if nearly every bucket has the maximum of 8.
+- A transaction has at most 100 writes.
+- An idle shard has one watch, reads once a second, and tests the quota every 5 s. It keeps up to 16 connections to each member, so that a takeover needs no TLS handshake.
+- A shard lists all records at its start and after a member's failure, at 13 to 33 µs of etcd's CPU for each key.

@@ -66,3 +66,15 @@ for 16 s. One changed entry now makes it recheck all.
 ## Not covered
 
 - See [what the probes still miss](bug-probes-miss-selective-loss.md).
+
+## How long each fault loses packets in 0.7.0
+
+| Fault | Reaction | Loss lasts |
+|---|---|---|
+| A gateway answers no pings | The shard is unusable | 0.9 s, or 1.2 s without etcd |
+| The uplink loses about a fifth of its pings | The slice moves if the other replica loses far fewer | Usually under 3 s at 30% loss |
+| The path to a host is silent or lossy | Another shard relays its packets | If silent, 0.3 s; 1 s with 2,000 busy hosts, 2.3 s at most |
+| The owner reaches neither a host nor any shard | Its buddy takes over | Under 3 s |
+
+A gateway gets ten pings a second from each shard, and 100 more for a moment after a loss. It gets only one if it forwards the shard's probes from a public address back to the shard.
+It may ignore up to half of all pings. Too small an MTU counts as loss, and a dead host affects no shard's health.

@@ -44,6 +44,18 @@ def test_configuration_keys_match_the_reference():
     assert list_table_entries(read_files("docs/configuration.md")) == keys
 
 
+def test_example_workload_is_valid_and_has_every_key_and_action():
+    example = REPOSITORY / "deploy/examples/workload.toml"
+    run_command(BINARY, "load", example, "--check")
+    source = read_files("load/workload/workload_file.cc") + read_files("load/workload/*_reader.cc")
+    keys = set(re.findall(r'(?:\.Read\w+|Require|GetTable|ListTables)\("(\w+)"', source))
+    actions = re.findall(r'"(\w+)"', read_files("load/workload/workload.h").split("kActionNames")[1]
+                         .partition(";")[0])
+    text = re.sub("#.*", "", example.read_text())
+    assert keys and keys - set(re.findall(r"(\w+)(?: =|[].])", text)) == set()
+    assert set(re.findall(r'action = "(\w+)"', text)) == set(actions)
+
+
 def test_metrics_match_the_reference():
     metrics = re.findall(r'\{"\w+", "(\w+)",', read_files("src/metrics/exposition.cc"))
     assert list_table_entries(read_files("docs/monitoring.md")) == set(metrics)
