@@ -80,6 +80,9 @@ def find_max_rate(rig: Rig, meter: CpuMeter, unit: Load, first_rate: float) -> M
         for _ in range(ATTEMPTS_PER_RATE):
             attempt = measure_cost(rig, meter, unit, rate)
             if attempt.is_within_limits:
+                if best is None:
+                    # A transient after the start can fail any rate, so those are tried again.
+                    lowest_failed_rate = float("inf")
                 best = attempt
                 break
         else:
