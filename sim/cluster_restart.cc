@@ -30,7 +30,8 @@ void Cluster::RestartProcess(Node shard) {
   const fastpath::TableSet tables = dynamic_cast<ShardKernel&>(*kernel).GetServices().tables;
   // A real process does this in a thread of its own, at each change.
   shard::ShardSaver saver(tables, machine.identity);
-  saver.SaveClusterState(*store_.GetWatchedState(shard));
+  saver.SaveClusterState(store_.GetWatchedState(shard),
+                         GetCore<shard::ShardWorker>(shard).GetClusterState());
   std::vector<std::unique_ptr<NodeCore>> cores;
   cores.reserve(machine.workers.size());
   for (const auto& worker : machine.workers) cores.push_back(worker->Stop());

@@ -130,6 +130,29 @@ TEST(PolicyTest, ShardWithoutStoreLearnsEveryRuleAndItsRemoval) {
   EXPECT_TRUE(sim.ConnectFlow(sim.MakeFlowSpec()).is_established);
 }
 
+// A learns the rule and the cap from a peer. The flows arrive before a peer repeats them.
+TEST(PolicyTest, RuleAndCapFromAPeerOutliveARestartWithoutTheStore) {
+  OwnershipScenario sim;
+  sim.CutLinks({kShardA}, {kStore});
+  sim.store().ExecuteTransaction(policy::PlanRuleAddition(sim.store().state()->rules,
+                                                          {.protocol = Protocol::kUdp},
+                                                          /*is_denied=*/true)
+                                     .value());
+  sim.administrator().SetTenantSettings(TenantId{2}, {.session_cap = 0});
+  sim.RunFor(1s);
+  sim.cluster().RestartProcess(kShardA);
+  const FlowSpec capped = sim.PlaceOnSlice({sim.GetVm(/*tenant=*/2)}, sim.kSlice);
+  for (const FlowSpec& spec : {sim.MakeFlowSpec(Protocol::kUdp), capped, sim.MakeFlowSpec()}) {
+    sim.traffic().OpenFlow(spec);
+  }
+  sim.RunFor(1s);
+  ASSERT_EQ(sim.GetOwner(sim.kSlice), kShardA);
+  const std::deque<Flow>& flows = sim.traffic().flows();
+  EXPECT_EQ(flows[0].refusal_count, 1);
+  EXPECT_EQ(flows[1].refusal_count, 1);
+  EXPECT_TRUE(flows[2].is_established);
+}
+
 TEST(SessionDeletionTest, DeletedSessionStaysEndedAfterATakeover) {
   OwnershipScenario sim;
   const Flow& deleted = sim.ConnectFlow(sim.MakeFlowSpec());

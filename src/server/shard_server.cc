@@ -302,7 +302,8 @@ absl::Status ShardServer::StartCores(const store::ClusterStatePointer& state,
                      table_directory_->GetPath().native(), std::string(status.message()));
   }
   saver_ = absl::IgnoreLeak(new shard::ShardSaver(fast_path_->tables(), identity_));
-  saver_->SaveClusterState(*(saved_state_ = state));
+  applied_state_ = state;
+  saver_->SaveClusterState(state, state);
   RETURN_IF_ERROR(table_directory_->ReplacePreviousTables());
   for (const auto& core : cores) core->HandleClusterState(os::ReadClock(), state);
   fast_path_->RefreshNextHops().IgnoreError();  // RunMaintenance() reports it.
@@ -322,10 +323,27 @@ absl::Status ShardServer::StartCores(const store::ClusterStatePointer& state,
   return status;
 }
 
+absl::Status ShardServer::SaveAppliedRecords() {
+  RETURN_IF_ERROR(RunOnWorker(
+      0, [this](shard::ShardWorker& core, Time) { applied_state_ = core.GetClusterState(); }));
+  SaveClusterState();
+  return absl::OkStatus();
+}
+
+void ShardServer::SaveClusterState() {
+  const std::lock_guard lock(saver_mutex_);
+  saver_->SaveClusterState(watched_state_, applied_state_);
+}
+
 void ShardServer::MaintainSavedTables() {
-  if (const store::ClusterStatePointer state = watched_state_;
-      std::exchange(saved_state_, state) != state)
-    saver_->SaveClusterState(*state);
+  SaveClusterState();
+  // A stalled worker must not delay the maintenance, nor have its mailbox filled.
+  if (!is_applied_state_requested_.exchange(true)) {
+    GetWorker(0).GetMailbox().PostWithoutLimit([this](Time) {
+      applied_state_ = GetCore(0).GetClusterState();
+      is_applied_state_requested_ = false;
+    });
+  }
   // Without it, only the process id and an evacuation are out of date in etcd.
   if (!is_registered_) RegisterResumption(kResumptionStoreTimeout).IgnoreError();
   if (resumption_time_ <= os::ReadClock() - kCrashAttributionPeriod) {

@@ -44,6 +44,8 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   bool IsStoreOverQuota() const { return etcd_->IsOverQuota(); }
   bool HasPendingRoutes() const { return slice_exporter_ && slice_exporter_->HasPendingRoutes(); }
   const flowlog::FlowLog& GetFlowLog() const { return *flow_log_; }
+  // The tenants' records and the rules that every worker has applied then outlive the process.
+  absl::Status SaveAppliedRecords();
   // Fails unless the shard has a usage.directory.
   absl::StatusOr<usage::UsageService*> GetUsageService() const;
   UsageCollector::Statistics GetUsageStatistics() const {
@@ -67,6 +69,7 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   // Replaces the previous process's tables and XDP program. `saved` may be null.
   absl::Status StartCores(const store::ClusterStatePointer& state, const shard::SavedShard* saved);
   absl::StatusOr<std::unique_ptr<shard::ShardWorker>> CreateCore(int index);
+  void SaveClusterState();
   void MaintainSavedTables();
   absl::StatusOr<config::NodeSettings> ApplyConfig(const config::Source& source) override;
   // With a null `new_config`, does nothing unless the machine's addresses have changed.
@@ -94,9 +97,11 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   std::unique_ptr<flowlog::FlowLog> flow_log_;
   std::unique_ptr<TableDirectory> table_directory_;
   std::unique_ptr<ShardFastPath> fast_path_;
-  shard::ShardSaver* saver_ = nullptr;      // Never deleted, which would free what it has saved.
-  store::ClusterStatePointer saved_state_;  // The last that `saver_` has written.
-  std::optional<RouteWatchdog> watchdog_;   // Only on the BGP fabric.
+  std::mutex saver_mutex_;
+  shard::ShardSaver* saver_ = nullptr;  // Never deleted, which would free what it has saved.
+  std::atomic<store::ClusterStatePointer> applied_state_;  // Of worker 0, whose thread sets it.
+  std::atomic<bool> is_applied_state_requested_ = false;
+  std::optional<RouteWatchdog> watchdog_;          // Only on the BGP fabric.
   std::unique_ptr<SliceExporter> slice_exporter_;  // Null unless the fabric is BGP.
   std::optional<PrefixHistory> prefix_history_;
   store::ClusterStatePointer recorded_state_;  // The last that `prefix_history_` has seen.

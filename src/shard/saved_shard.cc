@@ -1,6 +1,7 @@
 #include "shard/saved_shard.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/status.h"
 #include "shard/saved_shard.pb.h"
@@ -78,6 +79,19 @@ absl::StatusOr<std::vector<SavedHostedSlice>> ReadWorker(std::span<const nat::Bl
   return slices;
 }
 
+// Returns whether `source` had such a record.
+template <typename Record>
+bool AddNewerRecords(const store::RecordTable<Record>& source, store::RecordTable<Record>& table) {
+  std::vector<Record> records;
+  source.VisitChangesSince(table, [&](const Record* known, const Record* record) {
+    if (record != nullptr && (known == nullptr || known->generation < record->generation)) {
+      records.push_back(*record);
+    }
+  });
+  table.Put(records);
+  return !records.empty();
+}
+
 }  // namespace
 
 absl::StatusOr<SavedShard> SavedShard::Read(std::span<const nat::Block> blocks,
@@ -123,7 +137,17 @@ ShardSaver::ShardSaver(const fastpath::TableSet& tables, const TableIdentity& id
   block.SetLabel({nat::BlockKind::kShard});
 }
 
-void ShardSaver::SaveClusterState(const store::ClusterState& state) {
+void ShardSaver::SaveClusterState(const store::ClusterStatePointer& stored,
+                                  const store::ClusterStatePointer& applied) {
+  const bool has_stored_changed = std::exchange(last_stored_, stored) != stored;
+  if (std::exchange(last_applied_, applied) == applied && !has_stored_changed) return;
+  store::ClusterState state = *stored;
+  const bool has_newer_tenant = AddNewerRecords(applied->tenants, state.tenants);
+  const bool has_newer_rule = AddNewerRecords(applied->rules, state.rules);
+  if (has_stored_changed || has_newer_tenant || has_newer_rule) WriteClusterState(state);
+}
+
+void ShardSaver::WriteClusterState(const store::ClusterState& state) {
   proto::SavedClusterState message;
   message.set_revision(state.revision);
   const auto add_record = [&](const auto& record, store::Revision revision) {

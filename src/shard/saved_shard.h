@@ -59,10 +59,17 @@ class ShardSaver {
  public:
   ShardSaver(const fastpath::TableSet& tables, const TableIdentity& identity);
 
-  // It takes a few milliseconds for each 10,000 VMs.
-  void SaveClusterState(const store::ClusterState& state);
+  // Saves `stored`, with the newer tenants and rules that peers have supplied to the `applied`
+  // state of a worker. Unless both are those of the last call, it takes a few milliseconds for each
+  // 10,000 VMs.
+  void SaveClusterState(const store::ClusterStatePointer& stored,
+                        const store::ClusterStatePointer& applied);
 
  private:
+  void WriteClusterState(const store::ClusterState& state);
+
+  store::ClusterStatePointer last_stored_;
+  store::ClusterStatePointer last_applied_;
   nat::BlockPool blocks_;
   nat::TableStorage storage_;
   nat::RecordLog log_{storage_};

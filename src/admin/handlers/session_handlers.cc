@@ -124,6 +124,7 @@ absl::StatusOr<json> GetRuleGeneration(server::ShardServer& node, store::RuleId 
       generation = std::min(generation, rule == nullptr ? 0 : rule->generation);
     }));
   }
+  RETURN_IF_ERROR(node.SaveAppliedRecords());
   return json{{"generation", generation}};
 }
 

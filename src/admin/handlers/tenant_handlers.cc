@@ -159,6 +159,7 @@ absl::StatusOr<json> GetAppliedGeneration(server::ShardServer& node, TenantId te
     const store::TenantRecord* record = state ? state->tenants.Find(tenant) : nullptr;
     generation = std::min(generation, record == nullptr ? 0 : record->generation);
   }
+  RETURN_IF_ERROR(node.SaveAppliedRecords());
   return json{{"generation", generation}};
 }
 
