@@ -42,6 +42,27 @@ TEST_F(RestartTest, AllShardsAtOnceResetNoFlowAndAdmitAgain) {
   ExpectFlowsToContinue();
 }
 
+TEST_F(RestartTest, PingOfAFlowWithoutAReplyThatDiesWithAProcessArrivesIfTheSessionIsOld) {
+  for (const Duration age : {2000ms, 100ms}) {
+    const Flow& flow = sim_.ConnectFlow(
+        sim_.PlaceOnSlice({.vm = sim_.GetVm(), .protocol = packet::Protocol::kIcmp}, kSlice));
+    sim_.RunFor(age);
+    const Node owner = sim_.GetOwner(kSlice);
+    sim_.cluster().PauseNode(owner);
+    sim_.traffic().SendPacket(flow, Side::kVm);
+    const SentPacket& ping = sim_.traffic().packets().back();
+    sim_.RunFor(5ms);
+    sim_.cluster().EndProcess(owner);
+    sim_.RunFor(20ms);
+    sim_.cluster().RestartProcess(owner);
+    sim_.RunFor(1s);
+    ASSERT_EQ(sim_.GetOwner(kSlice), owner);
+    // The original of a copy that is nearly as old as its session may have been refused.
+    EXPECT_EQ(ping.delivery_time != kNever, age == 2s);
+    ASSERT_TRUE(sim_.WaitUntilHealthy());
+  }
+}
+
 TEST_F(RestartTest, PingThatDiesWithAProcessArrivesIfTheNextStartsBeforeATakeover) {
   const Flow& flow = sim_.ConnectFlow(
       sim_.PlaceOnSlice({.vm = sim_.GetVm(), .protocol = packet::Protocol::kIcmp}, kSlice));

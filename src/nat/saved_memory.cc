@@ -68,6 +68,7 @@ SliceHeader& BlockPool::GetSliceHeader(SliceId id) {
   header = &block.GetBody<SliceHeader>();
   header->table.Store(0);
   header->lease_end.Store(0);
+  header->commit_time.Store(CheckedWord::kValueMask);
   header->replica.Store({});
   block.SetLabel({BlockKind::kSlice, ToNumber(id)});
   return *header;

@@ -119,11 +119,13 @@ class SavedBytes {
 };
 
 struct SliceHeader {
-  static constexpr int kLeaseShift = 16;
+  static constexpr int kTimeShift = 16;
 
-  CheckedWord table;      // The TableId of the table that holds the slice's sessions, or 0.
-  CheckedWord lease_end;  // Of that table: nanoseconds on CLOCK_BOOTTIME, shifted by kLeaseShift.
-  SavedBytes replica;     // See replication::SavedReplica. May be empty.
+  CheckedWord table;  // The TableId of the table that holds the slice's sessions, or 0.
+  // These two are of that table, in nanoseconds on CLOCK_BOOTTIME, shifted by kTimeShift.
+  CheckedWord lease_end;
+  CheckedWord commit_time;  // See SessionPublisher::table_commit_time_ns().
+  SavedBytes replica;       // See replication::SavedReplica. May be empty.
 };
 
 struct BlockMemory {

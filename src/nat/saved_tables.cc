@@ -98,9 +98,12 @@ absl::StatusOr<std::vector<SavedSlice>> SavedBlocks::ReadSlices(
     ASSIGN_OR_RETURN(const uint64_t lease_end, LoadWord(header.lease_end, "lease_end"));
     ASSIGN_OR_RETURN(const uint64_t table, LoadWord(header.table, "table"));
     SavedSlice& slice = slices.emplace_back(SavedSlice{SliceId{label.owner}, *replica});
-    slice.lease_end_time = Time(Duration(lease_end << SliceHeader::kLeaseShift));
+    slice.lease_end_time = Time(Duration(lease_end << SliceHeader::kTimeShift));
     if (table == 0) continue;
     ASSIGN_OR_RETURN(slice.table, ReadTable(table));
+    ASSIGN_OR_RETURN(const uint64_t commit_time, LoadWord(header.commit_time, "commit_time"));
+    // Rounded up, which also restores kUnknownCommitTime.
+    slice.table->commit_time_ns = ((commit_time + 1) << SliceHeader::kTimeShift) - 1;
     tables[table] = &*slice.table;
   }
   RETURN_IF_ERROR(ReadSessions(entries, tables));

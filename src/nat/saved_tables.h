@@ -17,6 +17,7 @@ struct SavedTable {
   std::vector<const Session*> sessions;
   std::vector<PortRelease> releases;  // In order of time.
   Tick full_quarantine_deadline = 0;
+  uint64_t commit_time_ns = kUnknownCommitTime;  // See SessionPublisher::table_commit_time_ns().
   std::vector<RecordLog::Record> records;
 };
 

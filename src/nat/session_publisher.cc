@@ -65,6 +65,12 @@ void SessionPublisher::RecordCommitTimes(Time now, bool can_translate) {
   newly_committed_ids_.clear();
 }
 
+void SessionPublisher::RestoreCommitTime(Time now, const Session& saved, Session& session) {
+  if (saved.commit_time_ns <= ToUnsignedNanoseconds(now)) {
+    tunnel::StoreShared(session.commit_time_ns, saved.commit_time_ns);
+  }
+}
+
 void SessionPublisher::ReleaseAllSessions() {
   flushed_ids_.assign(held_ids_.begin(), held_ids_.end());
   OpenFlushedSessions();

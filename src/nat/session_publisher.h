@@ -33,6 +33,9 @@ class SessionPublisher {
   // counts as committed until `can_translate` has been true: this is the owner or has a lease.
   void RecordCommitTimes(Time now, bool can_translate);
   uint64_t table_commit_time_ns() const { return table_commit_time_ns_; }
+  // These two keep what the previous process knew. PublishSession() must follow the second.
+  void RestoreTableCommitTime(uint64_t time_ns) { table_commit_time_ns_ = time_ns; }
+  static void RestoreCommitTime(Time now, const Session& saved, Session& session);
 
   // Leaves the session's packets to the worker, so that none overtakes one that waits there. It
   // takes effect at the next PublishSession().

@@ -16,6 +16,7 @@ SessionReplica::SessionReplica(const Settings& settings, Ipv4Prefix prefix, Rand
 
 absl::Status SessionReplica::Restore(Time now, const SavedTable& saved) {
   SHARDNAT_CHECK(!table_.IsOwned() && table_.GetSessionCount() == 0);
+  table_.publisher().RestoreTableCommitTime(saved.commit_time_ns);
   PortAllocator& ports = table_.ports();
   if (saved.full_quarantine_deadline != 0) ports.QuarantineAll(saved.full_quarantine_deadline);
   for (const PortRelease& release : saved.releases) {

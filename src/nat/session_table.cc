@@ -93,6 +93,7 @@ absl::StatusOr<Session*> SessionTable::RestoreSession(Time now, const Session& s
   session->is_expiring = saved.is_expiring;
   session->is_number_uncommitted = saved.is_number_uncommitted;
   SetEnded(*session, saved.has_ended);
+  SessionPublisher::RestoreCommitTime(now, saved, *session);
   UpdateTimer(*session);
   PublishSession(*session);
   ReportFlowEvent(now, FlowEvent::Kind::kActive, *session);

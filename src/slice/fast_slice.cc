@@ -17,6 +17,7 @@ struct MessageHeader {
 
 void FastSlice::PrepareChange(ReplicatedTable& table, bool is_owner) {
   PublishLeaseEnd(Time::min());
+  SaveCommitTime(nat::kUnknownCommitTime);
   header_.table.Store(table.holds_slice() ? table.sessions().table_id() : 0);
   if (std::exchange(table_, &table) != &table) {
     table.sessions().ReserveCapacity(0);
@@ -35,6 +36,12 @@ void FastSlice::RecordCommitTimes(Time now) {
   nat::SessionPublisher& publisher = table_->sessions().publisher();
   publisher.RecordCommitTimes(now, /*can_translate=*/activity_puller_ || now < lease_end_time_);
   slice_writer_.SetTableCommitTime(publisher.table_commit_time_ns());
+  SaveCommitTime(publisher.table_commit_time_ns());
+}
+
+void FastSlice::SaveCommitTime(uint64_t time_ns) {
+  if (std::exchange(saved_commit_time_ns_, time_ns) == time_ns) return;
+  header_.commit_time.Store(time_ns >> nat::SliceHeader::kTimeShift);
 }
 
 uint16_t FastSlice::AllocateIpId(Ipv4Address public_address, Ipv4Address remote_address) const {
@@ -50,7 +57,7 @@ void FastSlice::SetLease(Time end_time, bool ip_id_parity) {
 
 void FastSlice::PublishLeaseEnd(Time end_time) {
   if (std::exchange(lease_end_time_, end_time) == end_time) return;
-  header_.lease_end.Store(fastpath::ToNanoseconds(end_time) >> nat::SliceHeader::kLeaseShift);
+  header_.lease_end.Store(fastpath::ToNanoseconds(end_time) >> nat::SliceHeader::kTimeShift);
   slice_writer_.SetLeaseEnd(end_time);
 }
 

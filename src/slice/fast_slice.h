@@ -59,6 +59,7 @@ class FastSlice {
 
  private:
   void PublishLeaseEnd(Time end_time);
+  void SaveCommitTime(uint64_t time_ns);
   std::vector<uint8_t> AnswerRequest(Time now, const ActivityRequest& request) const;
   std::vector<uint8_t> BuildMessage(bool is_report, Bytes body) const;
 
@@ -72,6 +73,7 @@ class FastSlice {
   std::optional<ActivityPuller> activity_puller_;  // Only as owner.
 
   Time lease_end_time_ = Time::min();
+  std::optional<uint64_t> saved_commit_time_ns_;
   bool ip_id_parity_ = false;
 };
 
