@@ -73,6 +73,8 @@ class Traffic {
   // The host of `vm` loses its flow table, so it may miss the end of each connection that exists.
   // If `vm` restarts, its TCP sockets end without a segment.
   void LoseHostEntries(VmId vm, bool restarts_vm);
+  // As a paused VM, or one whose firewall drops them.
+  void IgnoreProbes() { answers_probes_ = false; }
   // Both replicas of `prefix` are lost, which ends its flows.
   void LoseFlows(Ipv4Prefix prefix);
 
@@ -157,6 +159,7 @@ class Traffic {
   Duration time_wait_duration_;
   Duration max_packet_age_;
   std::function<void(const Flow&)> admission_handler_;
+  bool answers_probes_ = true;
 
   std::deque<Flow> flows_;
   std::deque<Connection> connections_;  // By Flow::index.

@@ -71,6 +71,7 @@ bool Traffic::AnswerProbe(VmId vm, const packet::PacketView& segment) {
     return false;
   }
   ++world_.counters()["socket_probes"];
+  if (!answers_probes_) return true;
   const auto entry = flow_indexes_.find({vm, {{}, packet::Protocol::kTcp, inside, remote}});
   // A flow whose packets a test builds has no socket.
   TcpEndpoint* endpoint =
