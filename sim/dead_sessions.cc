@@ -33,7 +33,13 @@ void ExpectDeadSessionsToEnd(Simulation& simulation, Duration timeout) {
     });
     return flows.empty();
   };
-  if (simulation.RunUntil(have_all_ended, timeout, timeout / kPollCount)) return;
+  const uint64_t& restart_count = simulation.counters()["restarted_processes"];
+  uint64_t previous_count = 0;
+  do {
+    previous_count = restart_count;
+    const auto is_done = [&] { return have_all_ended() || restart_count != previous_count; };
+    std::ignore = simulation.RunUntil(is_done, timeout, timeout / kPollCount);
+  } while (!flows.empty() && restart_count != previous_count);
   for (const Flow* flow : flows) {
     simulation.ReportViolation(
         fmt::format("liveness: the dead {} still has a session after {}, which is {}",
