@@ -73,5 +73,13 @@ cluster, like a paused one, until no record names it. Only fatal signals count, 
 
 A seed lost a ping because it modelled a process's end as a pause, which routers notice only after the heartbeat timeout. A real shard's exit marker is in the next echo, and the simulator now sets it too.
 
-One loss remains, in 1 of 6,000 seeds. The next process does not know when its sessions were committed, so it drops the copy of an unanswered datagram as a new buddy does, and the checker excuses only a new buddy.
-Saving those times needs the table's own commit time in its header. It costs only time, and was not built.
+Another loss occurred in 1 of 6,000 seeds. The next process did not know when its sessions were committed, so it dropped the copy of an unanswered datagram as a new buddy does.
+The entries already had their times, and the slice's header now has the table's.
+
+## Records that only a peer supplied
+
+Seeds 7000900950 and 7000800472 admitted a denied flow. A shard without etcd had got the rule from a peer, `policy add` had returned, and then every process restarted.
+The saved state was that of the shard's own watch, so the rule was gone until a peer repeated it. Caps had the same gap, and so had the 200 ms between two saves.
+
+The saver now adds the newer tenants and rules of worker 0, and a shard saves before it reports a generation to a command. One worker suffices, because the command waits for all.
+Saving that worker's whole state would be simpler, but a hung worker would then keep every other record old.
