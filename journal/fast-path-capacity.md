@@ -43,3 +43,25 @@ Relayed replies were the other suspect. They have their own bucket, and the old 
 
 `FastPathCapacityTest.FirstPacketThatAwaitsABuddyLimitsNoOtherSession` pins the first limit. A worker could also publish how far it has read
 its queue, for the fast path to use here. That [has since been built](bug-held-packet-limits-missing-sessions.md).
+
+## Tenants' shares
+
+**Problem.** Ports had fair shares and the tables had none. The default capacity covered the ports of two shards, but a survivor holds the sessions of three,
+and the capacity has a maximum. One tenant without a cap could then fill the tables, and every tenant was refused as `table_full`.
+
+A tenant now gets a session while it holds fewer than 32 times the room that remains, on the owner's worker and on the buddy's. Each worker counts the
+sessions of all its tables by tenant, and its acks list the tenants that are over their share. A tenant with under 1/128 of the tables is exempt, which bounds the list.
+The default capacity is three sessions for each port. That costs 8 MiB of index for each 8 addresses.
+
+The alternatives were rejected by calculation:
+
+| Option | Why not |
+|---|---|
+| The ack carries the free room, and the owner compares it with the tenant's sessions in the slice | A tenant that fills one slice after another leaves 1/9 of the room each time, so eight tables leave nothing. `ShareCoversAllTablesOfTheOwnerAndOfTheBuddy` has that order |
+| The ports' factor of 8 | A lone tenant gets 83% of the capacity, and needs 87.5% to reach its share of the ports. With 32 it gets 91%, and leaves 2.8% |
+| The reserved sixteenth counts as room | A tenant with under half of the tables would never be over its share |
+| Shares alone, with two sessions for each port | Sessions are never evicted. A tenant with its share of the ports before a failure has 131% of a survivor's capacity after it, and a snapshot may reach 125% |
+| Keeping room for a failure free at any capacity | A survivor can need twice its earlier sessions, so a lone tenant would get half of the tables |
+
+**What remains.** With less than three sessions for each port, the sessions from before a failure can exceed a survivor's tables, whoever holds them.
+The slices that use those tables then refuse new flows until sessions end or the shard returns.

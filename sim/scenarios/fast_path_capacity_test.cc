@@ -1,8 +1,6 @@
 // A flow that does not fit the fast path's tables is refused. A snapshot can still exceed them,
 // by a limited amount.
 
-#include <gtest/gtest-spi.h>
-
 #include "sim/scenarios/scenario.h"
 
 namespace shardnat::sim {
@@ -59,18 +57,51 @@ class FastPathCapacityTest : public testing::Test {
   const std::deque<Flow>& flows_ = sim_.traffic().flows();
 };
 
-// A known issue: tenants have fair shares of a slice's ports, but not of the tables.
-TEST(TableShareTest, TenantWithoutACapLeavesRoomForOthers) {
-  constexpr uint32_t kSessionCapacity = 256;
-  Scenario sim({.fast_path_session_capacity = kSessionCapacity});
-  const auto connect = [&](int tenant) {
-    return sim.ConnectFlow(sim.PlaceOnSlice({sim.GetVm(tenant)}, kFullSlice)).is_established;
-  };
-  uint32_t flow_count = 0;
-  while (flow_count <= kSessionCapacity && connect(1)) ++flow_count;
-  ASSERT_LE(flow_count, kSessionCapacity);
-  const bool is_other_tenant_admitted = connect(2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_other_tenant_admitted), "is_other_tenant_admitted");
+class TableShareTest : public testing::Test {
+ protected:
+  static constexpr uint32_t kSessionCapacity = 256;
+  static constexpr uint32_t kRoom = kSessionCapacity * 15 / 16;
+
+  bool ConnectFlow(int tenant, SliceId slice) {
+    return sim_.ConnectFlow(sim_.PlaceOnSlice({sim_.GetVm(tenant)}, slice)).is_established;
+  }
+  // Returns the number of flows that tenant 1 could open.
+  uint32_t ConnectUntilRefused(SliceId slice) {
+    uint32_t flow_count = 0;
+    while (flow_count <= kSessionCapacity && ConnectFlow(1, slice)) ++flow_count;
+    return flow_count;
+  }
+  void ExpectOtherTenantIsAdmitted() {
+    for (const SliceId slice : kSlices) EXPECT_TRUE(ConnectFlow(2, slice)) << ToNumber(slice);
+  }
+
+  static constexpr std::array kSlices = {SliceId{0}, SliceId{1}, SliceId{2}, SliceId{3}};
+  Scenario sim_{{.fast_path_session_capacity = kSessionCapacity}};
+};
+
+TEST_F(TableShareTest, TenantWithoutACapLeavesRoomForOthers) {
+  const uint32_t flow_count = ConnectUntilRefused(kFullSlice);
+  EXPECT_LE(flow_count, kSessionCapacity);
+  EXPECT_GE(flow_count, kRoom * 95 / 100);
+  ExpectOtherTenantIsAdmitted();
+}
+
+TEST_F(TableShareTest, ShareCoversAllTablesOfTheOwnerAndOfTheBuddy) {
+  ASSERT_EQ(sim_.GetOwner(SliceId{1}), sim_.GetBuddy(kFullSlice));
+  ASSERT_EQ(sim_.GetBuddy(SliceId{3}), sim_.GetOwner(kFullSlice));
+  ConnectUntilRefused(kFullSlice);
+  sim_.RunFor(1s);
+  EXPECT_EQ(ConnectUntilRefused(SliceId{1}), 0);
+  EXPECT_EQ(ConnectUntilRefused(SliceId{3}), 0);
+  EXPECT_GE(ConnectUntilRefused(SliceId{2}), kRoom * 95 / 100);
+  ExpectOtherTenantIsAdmitted();
+}
+
+TEST_F(TableShareTest, TenantLeavesRoomAfterAShardHasFailed) {
+  sim_.cluster().CrashNode(sim_.GetOwner(kFullSlice));
+  sim_.RunFor(3s);
+  for (const SliceId slice : kSlices) ConnectUntilRefused(slice);
+  ExpectOtherTenantIsAdmitted();
 }
 
 TEST_F(FastPathCapacityTest, FlowIsRefusedWhileEitherReplicaIsFull) {

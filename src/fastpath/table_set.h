@@ -37,8 +37,8 @@ struct Config {
   Duration worker_packet_burst = 100ms;
 };
 
-// One session for each port of `prefix` and of an equally large shard's replicas, within the range
-// from the default of Config to the greatest valid capacity.
+// One session for each port of three shards with such a `prefix`, which a shard holds after a
+// failure, within the range from the default of Config to the greatest valid capacity.
 uint32_t GetDefaultSessionCapacity(Ipv4Prefix prefix);
 absl::Status ValidateConfig(const Config& config);
 uint32_t GetBucketCount(const Config& config);

@@ -80,7 +80,10 @@ bool SessionPool::TryFillEntry(Session& entry, Session session) {
   WriteEntry(entry, session);
   const IndexKey endpoint_key = GetEndpointKey(session.table, session.GetPublicEndpoint());
   if (TryAddKey(endpoint_key, GetEntryIndex(entry))) {
-    if (TryAddKey(GetFlowKey(session.table, session.GetFlow()), GetEntryIndex(entry))) return true;
+    if (TryAddKey(GetFlowKey(session.table, session.GetFlow()), GetEntryIndex(entry))) {
+      shares_.AddSession(session.tenant);
+      return true;
+    }
     RemoveKey(endpoint_key, GetEntryIndex(entry));
   }
   WriteEntry(entry, {});
@@ -89,6 +92,7 @@ bool SessionPool::TryFillEntry(Session& entry, Session session) {
 
 void SessionPool::ClearEntry(Session& entry) {
   SHARDNAT_CHECK(entry.table != 0);
+  shares_.RemoveSession(entry.tenant);
   RemoveKey(GetFlowKey(entry.table, entry.GetFlow()), GetEntryIndex(entry));
   RemoveKey(GetEndpointKey(entry.table, entry.GetPublicEndpoint()), GetEntryIndex(entry));
   WriteEntry(entry, {});
@@ -149,11 +153,11 @@ void SessionPool::SetDestinationFilter(std::function<bool(Ipv4Address)> is_block
   }
 }
 
-bool SessionPool::HasRoom() const {
-  const size_t page_count = entries_.size() / kSessionsPerPage;
-  return GetFreeCapacity() > memory_.capacity_per_worker / kReserveDivisor &&
-         page_count - first_ids_.size() + free_pages_.size() > page_count / kReserveDivisor &&
-         vms_.HasRoom();
+int64_t SessionPool::CountAdmissibleSessions() const {
+  const int64_t page_count = std::ssize(entries_) / kSessionsPerPage;
+  const int64_t free_page_count = page_count - std::ssize(first_ids_) + std::ssize(free_pages_);
+  return std::min(GetFreeCapacity() - memory_.capacity_per_worker / kReserveDivisor,
+                  (free_page_count - page_count / kReserveDivisor) * kSessionsPerPage);
 }
 
 }  // namespace shardnat::nat

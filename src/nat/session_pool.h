@@ -10,6 +10,7 @@
 #include "nat/saved_memory.h"
 #include "nat/session.h"
 #include "nat/session_index.h"
+#include "nat/table_shares.h"
 #include "nat/vm_registry.h"
 
 namespace shardnat::nat {
@@ -94,13 +95,17 @@ class SessionPool {
   int64_t GetFreeCapacity() const { return memory_.capacity_per_worker - charge_; }
   // A snapshot protects flows that exist, so it may exceed the capacity while the index is
   // reliable.
-  int64_t GetSnapshotRoom() const {
-    return int64_t{memory_.index.buckets_per_worker} * 5 - charge_;
+  int64_t GetSnapshotRoom() const { return GetMaxSessionCount() - charge_; }
+  // Whether to admit flows, and whose not.
+  bool HasRoom() const { return CountAdmissibleSessions() > 0 && vms_.HasRoom(); }
+  std::vector<TenantId> ListTenantsOverShare() const {
+    return shares_.ListTenantsOverShare(CountAdmissibleSessions());
   }
-  // Whether to admit flows. It reserves a sixteenth for those that other shards have admitted.
-  bool HasRoom() const;
 
  private:
+  uint32_t GetMaxSessionCount() const { return memory_.index.buckets_per_worker * 5; }
+  // It reserves a sixteenth for the flows that other shards have admitted. May be negative.
+  int64_t CountAdmissibleSessions() const;
   uint32_t GetEntryIndex(const Session& entry) const { return &entry - memory_.entries.data(); }
   // Calls `change()`, during which the entry's checksum may be wrong. See PoolHeader.
   void ChangeEntry(Session& entry, auto change);
@@ -120,6 +125,7 @@ class SessionPool {
   absl::flat_hash_set<TableId> table_ids_;
   uint32_t last_table_number_ = 0;
   int64_t charge_ = 0;
+  TableShares shares_{GetMaxSessionCount()};
   std::function<bool(Ipv4Address)> is_blocked_ = [](Ipv4Address) { return false; };
 };
 

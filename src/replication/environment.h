@@ -10,6 +10,7 @@
 #include "base/node_core.h"
 #include "replication/displacement_monitor.h"
 #include "replication/settings.h"
+#include "replication/table_room.h"
 #include "replication/uplink_report.h"
 #include "store/cluster_state.h"
 
@@ -46,8 +47,7 @@ class Environment {
   virtual Health GetHealth() const = 0;
   // Whether a path that every slice needs is dead. If not, too much traffic can explain any health.
   virtual bool IsCutOff() const { return GetHealth() == Health::kUnusable; }
-  // Whether the worker's tables take more sessions, besides those that are in transit to it.
-  virtual bool HasTableRoom() const { return true; }
+  virtual TableRoom GetTableRoom() const { return {}; }
   // Whether the worker is so short of CPU time that its iterations are late.
   virtual bool IsLate() const { return false; }
   virtual UplinkReport GetUplinkReport() const = 0;

@@ -133,7 +133,7 @@ Time IncomingStream::Flush(Time now) {
   SendMessage(
       context_, slice_, owner_.shard,
       Ack{id_, offered_generation_, next_sequence_, buffered_mask, highest_transmission_, now,
-          health, context_.incoming_snapshot_count, context_.environment.HasTableRoom()});
+          health, context_.incoming_snapshot_count, context_.environment.GetTableRoom()});
   acked_health_ = health;
   // An owner that has abandoned the stream answers the repeated ack with a Release.
   next_ack_time_ = now + context_.settings.ack_timeout;

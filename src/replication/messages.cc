@@ -14,7 +14,7 @@ namespace shardnat::replication {
 namespace {
 
 // A message is the slice id, the index of the alternative, and these fields in network byte order.
-// A byte string or a record extends to the end of the message.
+// A byte string or a record extends to the end of the message. A list follows its one-byte length.
 constexpr size_t kHeaderSize = 3;
 
 auto TieFields(Offer& offer) {
@@ -27,7 +27,7 @@ auto TieFields(Segment& segment) {
 auto TieFields(Ack& ack) {
   return std::tie(ack.stream, ack.offered_generation, ack.next_sequence, ack.buffered_mask,
                   ack.highest_transmission, ack.send_time, ack.health, ack.snapshot_count,
-                  ack.has_table_room);
+                  ack.table_room.is_full, ack.table_room.tenants_over_share);
 }
 auto TieFields(CommitNotice& notice) {
   return std::tie(notice.stream, notice.committed_sequence, notice.grant_sequence,
@@ -67,6 +67,11 @@ class FieldWriter {
   void Write(store::ReplicaId replica) {
     Write(ToNumber(replica.shard));
     Write(replica.incarnation);
+  }
+  void Write(const std::vector<TenantId>& tenants) {
+    SHARDNAT_CHECK(tenants.size() <= UINT8_MAX);
+    Write(static_cast<uint8_t>(tenants.size()));
+    for (const TenantId tenant : tenants) Write(ToNumber(tenant));
   }
   void Write(const store::SliceRecord& record) {
     Write(static_cast<uint64_t>(record.revision));
@@ -132,6 +137,14 @@ class FieldReader {
     if (!Read(number)) return false;
     replica.shard = ShardId{number};
     return Read(replica.incarnation);
+  }
+  bool Read(std::vector<TenantId>& tenants) {
+    uint8_t count = 0;
+    if (!Read(count)) return false;
+    for (std::underlying_type_t<TenantId> number = 0; count > 0 && Read(number); --count) {
+      tenants.push_back(TenantId{number});
+    }
+    return count == 0;
   }
   bool Read(store::SliceRecord& record) {
     uint64_t revision = 0;

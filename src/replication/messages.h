@@ -54,7 +54,7 @@ struct Ack {
   Time send_time;  // On the follower's clock.
   Health health = Health::kUnusable;
   uint32_t snapshot_count = 0;  // That the follower's worker is receiving, for all of its slices.
-  bool has_table_room = true;   // See Environment::HasTableRoom().
+  TableRoom table_room{};
 };
 
 struct Grant {

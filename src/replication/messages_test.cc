@@ -16,7 +16,8 @@ constexpr uint8_t kAck[] = {
     0, 0, 0, 0, 0, 0, 0, 8,     // Send time.
     1,                          // Health.
     0, 0, 0, 2,                 // Snapshot count.
-    1,                          // Table room.
+    1,                          // The tables are full.
+    2, 0, 0, 0, 9, 0, 0, 1, 0,  // Tenants over their share.
 };
 // clang-format on
 
@@ -31,7 +32,8 @@ TEST(MessagesTest, ParsesTheWireFormat) {
   EXPECT_EQ(ack.send_time, Time(8ns));
   EXPECT_EQ(ack.health, Health::kImpaired);
   EXPECT_EQ(ack.snapshot_count, 2);
-  EXPECT_TRUE(ack.has_table_room);
+  EXPECT_TRUE(ack.table_room.is_full);
+  EXPECT_EQ(ack.table_room.tenants_over_share, (std::vector{TenantId{9}, TenantId{256}}));
 }
 
 TEST(MessagesTest, RejectsEveryTruncation) {

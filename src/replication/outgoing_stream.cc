@@ -74,7 +74,7 @@ void OutgoingStream::HandleAck(Time now, const Ack& ack) {
   if (!sender_.HandleAck(now, ack)) return;
   acked_generation_ = std::max(acked_generation_.value_or(0), ack.offered_generation);
   health_ = ack.health;
-  has_table_room_ = ack.has_table_room;
+  table_room_ = ack.table_room;
   last_ack_time_ = now;
   follower_snapshot_count_ = ack.snapshot_count;
   if (phase_ == Phase::kOffering) StartSnapshot();

@@ -72,8 +72,8 @@ class OutgoingStream {
   store::ReplicaId follower() const { return follower_; }
   StreamId id() const { return id_; }
   Time start_time() const { return start_time_; }
-  Health health() const { return health_; }                // The follower's, as of last_ack_time().
-  bool has_table_room() const { return has_table_room_; }  // Likewise.
+  Health health() const { return health_; }  // The follower's, as of last_ack_time().
+  const TableRoom& table_room() const { return table_room_; }  // Likewise.
   Time last_ack_time() const { return last_ack_time_; }
   Duration GetRoundTripTime() const { return sender_.round_trip_time(); }
   // See Ack::offered_generation. Nothing before the first ack.
@@ -110,7 +110,7 @@ class OutgoingStream {
   std::optional<uint64_t> acked_generation_;
   Time last_ack_time_ = Time::min();
   Health health_ = Health::kHealthy;
-  bool has_table_room_ = true;
+  TableRoom table_room_;
 };
 
 }  // namespace shardnat::replication

@@ -62,8 +62,9 @@ bool OwnerLog::CanAdmit() const {
                                (commit_index_ - std::min(commit_index_, older_commit_sample_));
 }
 
-bool OwnerLog::HasTableRoom() const {
-  return context_.environment.HasTableRoom() && (!buddy_ || buddy_->has_table_room());
+bool OwnerLog::HasTableRoom(TenantId tenant) const {
+  return context_.environment.GetTableRoom().Admits(tenant) &&
+         (!buddy_ || buddy_->table_room().Admits(tenant));
 }
 
 void OwnerLog::SampleCommitIndex(Time now) {

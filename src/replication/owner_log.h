@@ -22,7 +22,7 @@ class OwnerLog final : public Log {
   void AppendDeferrable(absl::FunctionRef<void()> append) override;
   LogIndex GetCommitIndex() const override { return commit_index_; }
   bool HasBuddy() const override { return has_buddy_ && !is_closing_; }
-  bool HasTableRoom() const override;
+  bool HasTableRoom(TenantId tenant) const override;
   bool CanAdmit() const override;
   Time GetConfirmationTime() const override { return confirmation_time_; }
   Duration GetRoundTripTime() const override { return buddy_ ? buddy_->GetRoundTripTime() : 0s; }

@@ -65,8 +65,8 @@ class Log {
   // refused.
   virtual bool CanAdmit() const = 0;
 
-  // Whether a new session fits the tables of both replicas.
-  virtual bool HasTableRoom() const { return true; }
+  // Whether a new session of `tenant` fits its share of the tables of both replicas.
+  virtual bool HasTableRoom(TenantId /*tenant*/) const { return true; }
 
   // No later owner had acted at this time. While a recent record waits for a buddy, reads of the
   // store advance it about every 50 ms.

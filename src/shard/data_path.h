@@ -80,6 +80,7 @@ class DataPath {
 
   const fastpath::TableSet& tables() const { return tables_; }
   nat::SessionPool& sessions() { return sessions_; }
+  const nat::SessionPool& sessions() const { return sessions_; }
   nat::DetachHistory& detaches() { return vms_.detaches(); }
   VmDirectory& vms() { return vms_; }
   fastpath::VmWriter& vm_writer() { return vm_writer_; }
@@ -89,7 +90,6 @@ class DataPath {
   CloseAckSender& close_acks() { return close_acks_; }  // RunTimers() sends them.
   // Of the paths to the internet and to the hosts.
   replication::Health GetOutputHealth() const;
-  bool HasTableRoom() const { return sessions_.HasRoom(); }
   bool HasUnreachableHost() const { return hosts_.monitor().HasFailedSearch(); }
   // Worker 0 also reports the fast path's counters.
   void AddToStatus(ShardStatus& status) const;

@@ -80,6 +80,12 @@ replication::Health WorkerContext::GetHealth() const {
                   announcer.AreMostLinksUnhealthy() ? Health::kImpaired : Health::kHealthy);
 }
 
+replication::TableRoom WorkerContext::GetTableRoom() const {
+  const nat::SessionPool& pool = data_path.sessions();
+  if (!pool.HasRoom()) return {.is_full = true};
+  return {.tenants_over_share = pool.ListTenantsOverShare()};
+}
+
 bool WorkerContext::IsCutOff() const {
   return data_path.GetOutputHealth() == replication::Health::kUnusable ||
          (!config.slice_addresses && !announcer.IsAnyLinkUp());

@@ -52,7 +52,7 @@ std::optional<Admission::Obstacle> Admission::FindObstacle(Time now, TenantId te
   if (!log_.HasBuddy()) return Obstacle{Refusal::kBuddyUnreachable, true};
   if (verdict == quota::Verdict::kCapReached) return Obstacle{Refusal::kSessionCap, is_log_blocked};
   if (is_log_blocked) return Obstacle{Refusal::kBuddyUnreachable, true};
-  if (!must_refer && !log_.HasTableRoom()) return Obstacle{Refusal::kTableFull, true};
+  if (!must_refer && !log_.HasTableRoom(tenant)) return Obstacle{Refusal::kTableFull, true};
   if (verdict == quota::Verdict::kNeedsGrant) return Obstacle{Refusal::kQuotaUnavailable, true};
   if (verdict == quota::Verdict::kNeedsRateToken) {
     // This wait is bounded and short, so a packet that times out in it has had another obstacle.
@@ -271,8 +271,8 @@ FlowTrace Admission::TraceNewFlow(Time now, const packet::FlowKey& flow) const {
     case Refusal::kTableFull:
       return {.refusal = reason,
               .explanation =
-                  "the owner or the buddy has reached fast_path.session_capacity or "
-                  "fast_path.vm_capacity"};
+                  "the owner or the buddy has reached fast_path.vm_capacity, or the tenant has its "
+                  "share of fast_path.session_capacity"};
     default:
       break;
   }
@@ -318,7 +318,8 @@ uint32_t Admission::GetSessionCount(TenantId tenant) const {
 uint32_t Admission::GetWaitingCount(TenantId tenant) const {
   // A grant that cannot be used at once would only be returned and requested again.
   if (table_.MustRefer(tenant)) return 0;
-  return log_.CanAdmit() && log_.HasTableRoom() ? queues_.CountFlowsAwaitingAdmission(tenant) : 0;
+  return log_.CanAdmit() && log_.HasTableRoom(tenant) ? queues_.CountFlowsAwaitingAdmission(tenant)
+                                                      : 0;
 }
 
 void Admission::RetryAdmission(Time now, TenantId tenant) {
