@@ -40,6 +40,11 @@ void Cluster::RestartProcess(Node shard) {
   AbortOnError(saved.status());
   ++machine.identity.restart_count;
   StartShardWorkers(shard, machine, &*saved);
+  const fastpath::TableSet next = dynamic_cast<ShardKernel&>(*machine.kernel).GetServices().tables;
+  for (int index = 0; index < options_.shard_worker_count; ++index) {
+    next.GetEntry<fastpath::AdmissionEntry>(index)->refusals.InheritRefusals(
+        tables.GetEntry<fastpath::AdmissionEntry>(index)->refusals);
+  }
   store_.RepeatWatchedState(shard);  // The saved state is only a part of it.
 }
 

@@ -19,7 +19,7 @@ bool WaitForNextSample(const RunClock& clock) {
                          kSampleInterval);
 }
 
-// Sums the increase of a process's counters over its incarnations.
+// Sums the increase of a process's counters over its restarts.
 class CounterAccumulator {
  public:
   // The first sample is the baseline, unless it follows a restart.
@@ -179,7 +179,7 @@ RunRecord SampleShard(const RunContext& context, int shard) {
   CounterAccumulator refusals;
   CounterAccumulator drops;
   CounterAccumulator owner_changes;
-  json incarnation;
+  json process_id;  // A process that restores its tables keeps the incarnation.
   ShardTracer tracer;
   bool is_first_attempt = true;
   do {
@@ -187,8 +187,8 @@ RunRecord SampleShard(const RunContext& context, int shard) {
     const bool is_baseline = std::exchange(is_first_attempt, false);
     if (!report.ok()) continue;
     if (context.trace.IsOpen()) tracer.TraceReport(context, *report);
-    const bool has_restarted = !is_baseline && incarnation != report->at("incarnation");
-    incarnation = report->at("incarnation");
+    const bool has_restarted = !is_baseline && process_id != report->at("pid");
+    process_id = report->at("pid");
     refusals.AddSample(report->at("refused"), has_restarted);
     drops.AddSample(report->at("drops"), has_restarted);
     CounterMap changes;

@@ -3,7 +3,7 @@
 #include <bpf/bpf.h>
 #include <sys/mman.h>
 
-#include <cstring>
+#include <algorithm>
 
 #include "base/status.h"
 #include "os/system_error.h"
@@ -16,7 +16,8 @@ absl::StatusOr<os::FileDescriptor> OpenPinnedMap(const std::filesystem::path& pa
   return os::FileDescriptor(descriptor);
 }
 
-absl::Status ClearArray(const os::FileDescriptor& map) {
+absl::Status VisitArray(const os::FileDescriptor& map,
+                        absl::FunctionRef<void(uint32_t index, MutableBytes entry)> visit) {
   bpf_map_info info{};
   uint32_t info_size = sizeof(info);
   RETURN_IF_ERROR(os::CheckSystemCall(bpf_obj_get_info_by_fd(map.Get(), &info, &info_size),
@@ -25,9 +26,16 @@ absl::Status ClearArray(const os::FileDescriptor& map) {
   void* memory = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, map.Get(), 0);
   RETURN_IF_ERROR(os::CheckSystemCall(memory == MAP_FAILED ? -1 : 0,
                                       "cannot map the {} bytes of a BPF array", size));
-  std::memset(memory, 0, size);
+  const MutableBytes bytes(static_cast<uint8_t*>(memory), size);
+  for (uint32_t index = 0; index < info.max_entries; ++index) {
+    visit(index, bytes.subspan(size_t{index} * info.value_size, info.value_size));
+  }
   munmap(memory, size);
   return absl::OkStatus();
+}
+
+absl::Status ClearArray(const os::FileDescriptor& map) {
+  return VisitArray(map, [](uint32_t, MutableBytes entry) { std::ranges::fill(entry, 0); });
 }
 
 }  // namespace shardnat::bpf

@@ -2,7 +2,9 @@
 
 #include <filesystem>
 
+#include "absl/functional/function_ref.h"
 #include "absl/status/statusor.h"
+#include "base/bytes.h"
 #include "os/file_descriptor.h"
 
 namespace shardnat::bpf {
@@ -10,7 +12,10 @@ namespace shardnat::bpf {
 // The descriptor keeps the map after its pin is deleted.
 absl::StatusOr<os::FileDescriptor> OpenPinnedMap(const std::filesystem::path& path);
 
-// Sets every byte of the SHARDNAT_BPF_ARRAY `map` to 0, whatever its layout.
+// Calls `visit` with each entry of the SHARDNAT_BPF_ARRAY `map`, whatever its layout.
+absl::Status VisitArray(const os::FileDescriptor& map,
+                        absl::FunctionRef<void(uint32_t index, MutableBytes entry)> visit);
+// Sets every byte of such a `map` to 0.
 absl::Status ClearArray(const os::FileDescriptor& map);
 
 }  // namespace shardnat::bpf

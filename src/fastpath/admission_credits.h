@@ -63,10 +63,11 @@ class alignas(64) AdmissionCredits {
 };
 
 // The exact refusals of each tenant that its worker has not collected yet. It starts as zero bytes.
+// The next process reads it, so a change of its layout needs a new nat::kSavedFormatVersion.
 class alignas(64) RefusalTally {
  public:
   // Returns false, and counts nothing, if all slots that `tenant` can use belong to other tenants.
-  bool TryCountRefusal(TenantId tenant) {
+  bool TryCountRefusal(TenantId tenant, uint32_t count = 1) {
     constexpr uint32_t kMaxAttemptCount = 16;
     const uint64_t key = uint64_t{ToNumber(tenant)} << 32;
     // A tenant may occupy several slots, so a CPU that loses a race just tries the next.
@@ -75,7 +76,7 @@ class alignas(64) RefusalTally {
       uint64_t& slot = tunnel::GetElement(slots_, HashTenant(tenant) + attempt);
       const uint64_t value = tunnel::LoadShared(slot);
       if ((value == 0 || (value ^ key) >> 32 == 0) &&
-          __sync_val_compare_and_swap(&slot, value, (value | key) + 1) == value) {
+          __sync_val_compare_and_swap(&slot, value, (value | key) + count) == value) {
         if (tunnel::LoadShared(has_refusals_) == 0) tunnel::StoreShared(has_refusals_, 1);
         return true;
       }
@@ -94,6 +95,11 @@ class alignas(64) RefusalTally {
     }
   }
 
+  // Empties `other`, whose worker has ended, into this tally.
+  void InheritRefusals(RefusalTally& other) {
+    other.TakeRefusals([this](TenantId tenant, uint32_t count) { TryCountRefusal(tenant, count); });
+  }
+
  private:
   uint64_t has_refusals_;
   std::array<uint64_t, 4096>
@@ -102,8 +108,8 @@ class alignas(64) RefusalTally {
 
 // Indexed by worker.
 struct AdmissionEntry {
+  RefusalTally refusals;  // First, so that the next process finds it whatever follows.
   AdmissionCredits credits;
-  RefusalTally refusals;
 };
 
 }  // namespace shardnat::fastpath

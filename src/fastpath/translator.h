@@ -199,7 +199,9 @@ class Translator {
     SelectWorker();
     verdict_.sender = {TrafficClass::kTenantPacket, ToNumber(tenant)};
     auto* entry = memory_.template GetEntry<AdmissionEntry>(verdict_.worker_index);
-    verdict_.has_credit = entry != nullptr && entry->credits.TryTakeCredit(tenant);
+    // The queue of a process that has ended is never read, and the next process reads the tally.
+    const bool has_exited = (tunnel::LoadShared(shard_.exit_marker[0]) & kProcessExitFlag) != 0;
+    verdict_.has_credit = entry != nullptr && !has_exited && entry->credits.TryTakeCredit(tenant);
     return verdict_.has_credit ? Counter::kPassedToWorker : Counter::kRefusedWithoutCredit;
   }
 

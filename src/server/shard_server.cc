@@ -105,9 +105,12 @@ absl::Status ShardServer::StartWorkers() {
   table_directory_ = OpenTableDirectory(config.node, GetEventSink());
   ASSIGN_OR_RETURN(etcd_, etcd::Client::Create(config.etcd, &GetEventSink()));
   etcd_->StartWatch([](const store::ClusterStatePointer&) {});
-  ASSIGN_OR_RETURN(fast_path_, ShardFastPath::Load(config, table_directory_->GetNewPath()));
+  auto fast_path = GetWorker(0).RunOnIdleCpu(config.node.process, [&] {
+    return ShardFastPath::Load(config, table_directory_->GetNewPath());
+  });
   identity_.settings = GetTableSettings(config);
   ASSIGN_OR_RETURN(const std::optional<shard::SavedShard> saved, FindNeededTables());
+  ASSIGN_OR_RETURN(fast_path_, fast_path.get());
   ASSIGN_OR_RETURN(const store::ClusterStatePointer state,
                    saved ? ResumeIncarnation(*saved) : RegisterIncarnation());
   RecordPrefixUse(state);
@@ -290,7 +293,7 @@ absl::Status ShardServer::StartCores(const store::ClusterStatePointer& state,
   }
   std::vector<std::future<absl::Status>> results;
   for (int index = 0; saved != nullptr && index < GetWorkerCount(); ++index) {
-    results.push_back(std::async(std::launch::async, [&, index] {
+    results.push_back(GetWorker(index).RunOnIdleCpu(GetConfig().node.process, [&, index] {
       return cores[index]->Resume(os::ReadClock(), saved->slices[index]);
     }));
   }
@@ -310,6 +313,8 @@ absl::Status ShardServer::StartCores(const store::ClusterStatePointer& state,
   status = fast_path_->Start(identity_.incarnation);
   // A running worker is the proof that the machine's earlier processes translate nothing.
   if (status.ok()) status = table_directory_->EndPreviousLeases();
+  if (status.ok() && saved != nullptr)
+    status = table_directory_->MovePreviousRefusals(fast_path_->tables());
   for (int index = 0; index < GetWorkerCount(); ++index) {
     if (status.ok()) status = StartWorker(index, std::move(cores[index]));
     absl::IgnoreLeak(cores[index].release());  // Its destructor would empty the only tables.

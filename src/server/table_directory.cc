@@ -97,12 +97,19 @@ absl::StatusOr<std::optional<shard::SavedShard>> TableDirectory::ReadPreviousTab
       shard::SavedShard::Read(blocks, previous_arrays_.back()->GetEntries<nat::Session>()));
   // Only now is their format known. The sessions do not depend on them.
   previous_vms_ = fastpath::MapPinnedVms(path).value_or(nullptr);
+  if (auto map = bpf::OpenPinnedMap(path / fastpath::kAdmissionMapName); map.ok())
+    previous_admissions_ = *std::move(map);
   return saved;
 }
 
 std::vector<fastpath::VmUsage> TableDirectory::TakePreviousUsage() {
   const std::unique_ptr<bpf::PinnedChunks> vms = std::move(previous_vms_);
   return vms ? fastpath::ReadPinnedUsage(*vms) : std::vector<fastpath::VmUsage>();
+}
+
+absl::Status TableDirectory::MovePreviousRefusals(const fastpath::TableSet& tables) {
+  const std::optional<os::FileDescriptor> map = std::exchange(previous_admissions_, std::nullopt);
+  return map ? fastpath::InheritPinnedRefusals(*map, tables) : absl::OkStatus();
 }
 
 absl::Status TableDirectory::ReplacePreviousTables() {

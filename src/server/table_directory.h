@@ -41,6 +41,8 @@ class TableDirectory {
   // Returns what the previous process had not yet collected. Call it once its XDP program has been
   // replaced.
   std::vector<fastpath::VmUsage> TakePreviousUsage();
+  // Likewise, and moves to `tables` the refusals that the program has counted.
+  absl::Status MovePreviousRefusals(const fastpath::TableSet& tables);
 
   // Whether two processes in a row have crashed soon after they read their tables. It also starts a
   // new count, so that the next process tries again.
@@ -63,6 +65,7 @@ class TableDirectory {
   std::vector<std::unique_ptr<bpf::PinnedChunks>> previous_arrays_;
   std::unique_ptr<bpf::PinnedChunks> previous_vms_;
   std::optional<os::FileDescriptor> previous_slices_;
+  std::optional<os::FileDescriptor> previous_admissions_;
 };
 
 }  // namespace shardnat::server

@@ -2,8 +2,6 @@
 
 #include <pthread.h>
 
-#include <future>
-
 #include "os/clock.h"
 #include "os/scheduling.h"
 
@@ -78,11 +76,14 @@ void Worker::Stop() {
   thread_.join();
 }
 
+absl::Status Worker::PinThread(const config::ProcessSettings& settings) const {
+  if (settings.cpus.empty()) return absl::OkStatus();
+  return os::PinThreadToCpu(settings.cpus[index_ % settings.cpus.size()]);
+}
+
 absl::Status Worker::ConfigureThread(const config::ProcessSettings& settings) const {
   pthread_setname_np(pthread_self(), fmt::format("worker-{}", index_).c_str());
-  if (!settings.cpus.empty()) {
-    RETURN_IF_ERROR(os::PinThreadToCpu(settings.cpus[index_ % settings.cpus.size()]));
-  }
+  RETURN_IF_ERROR(PinThread(settings));
   if (settings.realtime_priority == 0) return absl::OkStatus();
   return os::SetThreadRealtimePriority(settings.realtime_priority);
 }

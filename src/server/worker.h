@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <future>
 #include <memory>
 #include <thread>
 #include <vector>
@@ -70,6 +71,14 @@ class Worker final : private NodeCore, private DatagramSender {
   void AddOutput(Output output) { outputs_.push_back(std::move(output)); }
   void AddDropCounters(CounterMap& total);
 
+  // Before Start(). Runs `function` in a new thread on the CPU that is reserved for this worker, if
+  // any. The process's other threads may share few CPUs, and the worker will use the memory.
+  auto RunOnIdleCpu(const config::ProcessSettings& settings, auto function) const {
+    return std::async(std::launch::async, [this, &settings, function = std::move(function)] {
+      PinThread(settings).IgnoreError();  // Start() reports it.
+      return function();
+    });
+  }
   // `core` must stay valid until Stop().
   absl::Status Start(NodeCore& core, const config::ProcessSettings& settings);
   // Joins the thread. Idempotent.
@@ -79,6 +88,7 @@ class Worker final : private NodeCore, private DatagramSender {
   Worker(int index, std::unique_ptr<io::EventLoop> loop,
          std::unique_ptr<io::UdpTransport> transport);
 
+  absl::Status PinThread(const config::ProcessSettings& settings) const;
   absl::Status ConfigureThread(const config::ProcessSettings& settings) const;
   void Send(std::span<const DatagramTrain> trains) override;
   void Receive(Time now, std::span<const Datagram> datagrams) override;

@@ -105,7 +105,7 @@ def test_all_shards_stop_and_start_without_a_reset(start_cluster, start_traffic)
     assert_no_slice_was_reset(cluster)
 
 
-def test_usage_includes_the_packets_of_the_time_without_a_process(start_cluster):
+def test_usage_and_refusals_include_the_packets_of_the_time_without_a_process(start_cluster):
     cluster = start_cluster(shards=3)
     client = cluster.create_socket("vm-1-0", socket.SOCK_DGRAM)
     server = cluster.create_socket("internet", socket.SOCK_DGRAM)
@@ -122,6 +122,8 @@ def test_usage_includes_the_packets_of_the_time_without_a_process(start_cluster)
     kill_nodes(cluster, SHARDS)
     time.sleep(0.5)  # The routers' copies would not be billed.
     send_datagrams(200)
+    for port in range(8000, 8030):
+        client.sendto(b"x", (SERVER_ADDRESS, port))
     run_on_all(cluster.start_node, SHARDS)
 
     def count_packets():
@@ -130,6 +132,7 @@ def test_usage_includes_the_packets_of_the_time_without_a_process(start_cluster)
 
     wait_until(lambda: count_packets() >= 200, "the usage is complete", timeout_s=15)
     assert count_packets() <= 205
+    assert cluster.run_json("tenant", "show", 1)["refused"]["overload"] == 30
 
 
 def open_pinned_map(directory, name):

@@ -2,6 +2,7 @@
 
 #include <bpf/bpf.h>
 
+#include "bpf/pinned_array.h"
 #include "os/system_error.h"
 
 namespace shardnat::bpf {
@@ -34,7 +35,7 @@ constexpr const char* kMapName<nat::Block> = "blocks";
 template <>
 constexpr const char* kMapName<CpuEntry> = "cpus";
 template <>
-constexpr const char* kMapName<AdmissionEntry> = "admissions";
+constexpr const char* kMapName<AdmissionEntry> = kAdmissionMapName;
 
 }  // namespace
 
@@ -81,7 +82,9 @@ absl::StatusOr<KernelFastPath> KernelFastPath::Load(const Config& config, const 
     status.Update(path.PrepareTable<Entry>(GetEntryCount<Entry>(config, cpu_count), pin_directory));
   });
   RETURN_IF_ERROR(status);
-  if (!pin_directory.empty()) object.PinMap(kSliceMapName, pin_directory);
+  if (!pin_directory.empty()) {
+    for (const char* name : {kSliceMapName, kAdmissionMapName}) object.PinMap(name, pin_directory);
+  }
   object.SetEntryCount("token_buckets", kMaxAccountCount);
   object.SetEntryCount("next_hops", kMaxNextHopCount);
   object.SetEntryCount("worker_queues", path.queues_.size());
@@ -148,6 +151,14 @@ std::vector<VmUsage> ReadPinnedUsage(const bpf::PinnedChunks& vms) {
     }
   }
   return usage;
+}
+
+absl::Status InheritPinnedRefusals(const os::FileDescriptor& admissions, const TableSet& tables) {
+  const std::span<AdmissionEntry> entries = tables.GetTable<AdmissionEntry>();
+  return bpf::VisitArray(admissions, [&](uint32_t index, MutableBytes entry) {
+    if (index >= entries.size() || entry.size() < sizeof(RefusalTally)) return;
+    entries[index].refusals.InheritRefusals(*reinterpret_cast<RefusalTally*>(entry.data()));
+  });
 }
 
 }  // namespace shardnat::fastpath

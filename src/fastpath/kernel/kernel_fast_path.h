@@ -17,13 +17,15 @@ namespace shardnat::fastpath {
 
 // The map with the leases. Zero bytes disable it in any version.
 inline constexpr const char* kSliceMapName = "slices";
+// The map with each worker's RefusalTally.
+inline constexpr const char* kAdmissionMapName = "admissions";
 
 // A shard's XDP program, with new, empty tables. The program runs on after this object or its
 // process has ended, until its leases end or another program replaces it.
 class KernelFastPath {
  public:
   // `config` must be valid. Each worker gets two queues of `queue_byte_count`, a power of two.
-  // The slices, sessions, blocks and VMs are pinned in `pin_directory`, unless that is empty.
+  // The tables that the next process reads are pinned in `pin_directory`, unless that is empty.
   static absl::StatusOr<KernelFastPath> Load(const Config& config, const Listener& listener,
                                              uint32_t queue_byte_count, Random& random,
                                              const std::filesystem::path& pin_directory = {});
@@ -68,5 +70,7 @@ absl::StatusOr<std::unique_ptr<bpf::PinnedChunks>> MapPinnedVms(
     const std::filesystem::path& pin_directory);
 // Returns the counts that no worker has taken from the result of MapPinnedVms().
 std::vector<VmUsage> ReadPinnedUsage(const bpf::PinnedChunks& vms);
+// Moves the refusals that no worker has taken from the pinned map `admissions` to `tables`.
+absl::Status InheritPinnedRefusals(const os::FileDescriptor& admissions, const TableSet& tables);
 
 }  // namespace shardnat::fastpath
