@@ -84,11 +84,15 @@ Micros GetRedundancyRecovery(const ObservedRun& run, const Fault& fault) {
   const std::vector<RouteRecord> route_changes = run.GetRoutes().GetChanges(interval);
   Micros recovery_time =
       route_changes.empty() ? interval.begin : route_changes.front().time + kSampleInterval;
-  std::map<int, bool> was_unprotected;
+  const bool stops_all_shards = !record.events[fault.event_index].target.is_named;
+  std::map<int, bool> last_states;
   for (const ShardSample& sample : record.shard_samples) {
-    if (!interval.Contains(sample.time)) continue;
+    if (sample.time < interval.begin) continue;
+    bool& was_unprotected = last_states.try_emplace(sample.shard, stops_all_shards).first->second;
+    // The end of the fault protects no slice.
+    if (!interval.Contains(sample.time) && !was_unprotected) continue;
     const bool is_unprotected = sample.unprotected_slice_count > 0;
-    if (std::exchange(was_unprotected[sample.shard], is_unprotected) || is_unprotected) {
+    if (std::exchange(was_unprotected, is_unprotected) || is_unprotected) {
       recovery_time = std::max(recovery_time, sample.time);
     }
   }
