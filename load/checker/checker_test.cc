@@ -97,6 +97,20 @@ TEST_F(CheckerTest, ErrorBreaksOnlyALiveFlow) {
   EXPECT_EQ(GetMetric(kBrokenFlowCount), 2);
 }
 
+TEST_F(CheckerTest, BareAckIsMisdeliveredUnlessATcpFlowHasItsEndpoints) {
+  FlowRecord& flow = AddFlow(10s, 20s);
+  const auto count_misdeliveries = [&](Endpoint source, Endpoint destination) {
+    record_.bare_acks = {{11s, source, destination}};
+    return CheckRun(workload_, record_, Tier::kTarget).metrics.at(kMisdeliveredPacketCount);
+  };
+  const Endpoint other_endpoint{GetShardAddress(1), 7};
+  EXPECT_EQ(count_misdeliveries(flow.GetPublicEndpoint(), flow.GetServerEndpoint()), 0);
+  EXPECT_EQ(count_misdeliveries(other_endpoint, flow.GetServerEndpoint()), 1);
+  EXPECT_EQ(count_misdeliveries(flow.GetPublicEndpoint(), other_endpoint), 1);
+  flow.is_udp = true;
+  EXPECT_EQ(count_misdeliveries(flow.GetPublicEndpoint(), flow.GetServerEndpoint()), 1);
+}
+
 TEST_F(CheckerTest, StallOfALateGeneratorInvalidatesTheRunAndBreaksNoFlow) {
   FlowRecord& flow = AddFlow(10s, 40s);
   flow.application_stall_ms = 15'000;

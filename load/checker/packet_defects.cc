@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "absl/container/flat_hash_set.h"
 #include "base/ids.h"
 #include "load/checker/predicates.h"
 
@@ -36,6 +37,30 @@ std::string DescribePacket(const ObservedRun& run, const DefectivePacket& packet
   return text;
 }
 
+// No tag names the flow of a bare ACK, so its endpoints must be those of some TCP flow.
+void CheckBareAcks(const RunRecord& record, Verdict& verdict) {
+  absl::flat_hash_set<std::pair<Endpoint, Endpoint>> unknown_endpoints;
+  for (const BareAck& ack : record.bare_acks)
+    unknown_endpoints.emplace(ack.public_endpoint, ack.server_endpoint);
+  if (unknown_endpoints.empty()) return;
+  const auto accept_endpoint = [&](const FlowRecord& flow, Endpoint public_endpoint) {
+    if (!flow.is_udp) unknown_endpoints.erase({public_endpoint, flow.GetServerEndpoint()});
+  };
+  for (const FlowRecord& flow : record.flows) {
+    if (flow.IsAdmitted()) accept_endpoint(flow, flow.GetPublicEndpoint());
+  }
+  for (const StrayPacket& packet : record.stray_packets)
+    accept_endpoint(record.flows[packet.flow], packet.public_endpoint);
+  for (const BareAck& ack : record.bare_acks) {
+    if (!unknown_endpoints.contains({ack.public_endpoint, ack.server_endpoint})) continue;
+    verdict.CountViolation(Metric::kMisdeliveredPacketCount, [&] {
+      return fmt::format("at {:.3f} s a server received the bare ACK {} > {}, which has no flow",
+                         ToSeconds(ack.time), ToString(ack.public_endpoint),
+                         ToString(ack.server_endpoint));
+    });
+  }
+}
+
 }  // namespace
 
 void CheckPacketDefects(const ObservedRun& run, Verdict& verdict) {
@@ -55,6 +80,7 @@ void CheckPacketDefects(const ObservedRun& run, Verdict& verdict) {
     std::vector<std::string>& examples = verdict.examples[kMetrics.at(ToNumber(packet.defect))];
     if (examples.size() < kMaxExampleCount) examples.push_back(DescribePacket(run, packet));
   }
+  CheckBareAcks(record, verdict);
 }
 
 }  // namespace shardnat::load

@@ -105,6 +105,7 @@ void MergeRecord(RunRecord part, RunRecord& total) {
   AppendFlowRows(part.generator_flows, first_flow, total.generator_flows);
   AppendRows(part.defective_packets, total.defective_packets);
   AppendRows(part.server_errors, total.server_errors);
+  AppendRows(part.bare_acks, total.bare_acks);
   AppendRows(part.routes, total.routes);
   AppendRows(part.shard_samples, total.shard_samples);
   AddRows(part.buckets, total.buckets);

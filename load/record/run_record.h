@@ -88,6 +88,14 @@ struct ServerError {
   bool is_udp = false;
 };
 
+// A segment without a tag or a payload that a server received: a cut copy of first data, or an ACK
+// that a host has built.
+struct BareAck {
+  Micros time{};
+  Endpoint public_endpoint;
+  Endpoint server_endpoint;
+};
+
 // Two consecutive receptions of a probe that were further apart than the probe interval.
 struct ProbeGap {
   Interval interval;
@@ -217,6 +225,7 @@ struct RunRecord {
   std::deque<LostPacket> lost_packets;
   std::deque<StrayPacket> stray_packets;
   std::deque<ServerError> server_errors;
+  std::deque<BareAck> bare_acks;
   std::deque<ProbeGap> probe_gaps;
   // The first kMaxExampleCount of each defect from each generator.
   std::deque<DefectivePacket> defective_packets;

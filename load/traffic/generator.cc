@@ -62,6 +62,9 @@ void Generator::ReceiveAtServer(Micros now, Bytes packet) {
     if (fields.destination.address == config_.internet.scanner_address) return;
     recorder.AppendRow(&RunRecord::server_errors,
                        ServerError{now, fields.source, fields.destination.address, fields.is_udp});
+  } else if (decoded.kind == DecodedPacket::Kind::kBareAck) {
+    recorder.RecordDefect(now, PacketDefect::kDuplicate, kNoVm, fields);
+    recorder.AppendRow(&RunRecord::bare_acks, BareAck{now, fields.source, fields.destination});
   } else if (fields.tag.generator == config_.id) {
     AcceptArrival({now, fields});
   } else {

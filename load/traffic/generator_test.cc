@@ -141,6 +141,23 @@ TEST(GeneratorTest, BareAckIsMisdeliveredUnlessAFlowOfTheVmHasItsEndpoints) {
   EXPECT_EQ(count_misdeliveries(/*address_offset=*/0, /*port_offset=*/1000, 50s), 1);
 }
 
+TEST(GeneratorTest, BareAckAtAServerIsRecordedWithItsEndpoints) {
+  const Workload workload = CreateSmallWorkload();
+  const Population population = CreatePopulation(workload, /*seed=*/1);
+  const Internet internet = CreateInternet(workload, /*seed=*/1, 0, 1).value();
+  VmPacketCapture output;
+  Generator generator(
+      {workload, population, internet, 1, 0, DivideHosts(population, std::array{1}).front(), {}},
+      output);
+  const PacketFields ack{.source = {{1}, 2}, .destination = {{3}, 4}, .tcp_flags = kTcpAck};
+  PacketBuffer buffer;
+  generator.ReceiveAtServer(0s, EncodeUntaggedSegment(ack, buffer));
+  const RunRecord record = generator.FinishRecord();
+  ASSERT_EQ(record.bare_acks.size(), 1);
+  EXPECT_EQ(record.bare_acks[0].public_endpoint, ack.source);
+  EXPECT_EQ(record.bare_acks[0].server_endpoint, ack.destination);
+}
+
 TEST(GeneratorTest, ConnectFailsAfterFourSyns) {
   const FlowTrace trace = TraceFlow(kFetch, {0, 1, 2, 3});
   EXPECT_THAT(trace.times, testing::ElementsAre(0s, 1s, 3s, 7s));

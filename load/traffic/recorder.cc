@@ -114,10 +114,6 @@ std::optional<Recorder::Delivery> Recorder::RecordVmReception(Micros now, uint32
 
 std::optional<Recorder::Delivery> Recorder::RecordServerReception(const ServerArrival& arrival) {
   const PacketFields& fields = arrival.fields;
-  if (fields.tag == PacketTag()) {  // DecodedPacket::Kind::kBareAck.
-    RecordDefect(arrival.time, PacketDefect::kDuplicate, kNoVm, fields);
-    return std::nullopt;
-  }
   if (!CheckRecipient(arrival.time, kNoVm, fields)) return std::nullopt;
   const StrayPacket stray{arrival.time, fields.tag.flow, fields.source};
   Transmission* transmission = FindTransmission(fields.tag);
