@@ -209,7 +209,8 @@ TEST(FailoverTest, CrashOfAnOwnerThatIsCutFromEveryShardStallsBriefly) {
       sim.traffic().OpenFlow(sim.MakeFlowSpec());
       sim.traffic().SendPacket(flow, Side::kServer);
     }
-    EXPECT_LT(sim.GetMaxPacketDelay(0), 100ms) << FormatDuration(isolation);
+    EXPECT_LT(sim.GetMaxPacketDelay(0, /*max_stranded_count=*/4), 100ms)
+        << FormatDuration(isolation);
   }
 }
 

@@ -62,11 +62,11 @@ void OwnershipScenario::AuditAllFlows() {
   }
 }
 
-Duration OwnershipScenario::GetMaxPacketDelay(size_t first_packet) {
+Duration OwnershipScenario::GetMaxPacketDelay(size_t first_packet, int64_t max_stranded_count) {
   Duration max_delay{};
   for (size_t index = first_packet; index < traffic().packets().size(); ++index) {
     const SentPacket& packet = traffic().packets()[index];
-    if (packet.IsLostAtFailure()) continue;
+    if (packet.IsLostAtFailure() && --max_stranded_count >= 0) continue;
     if (packet.delivery_time == kNever) {
       WriteTrace(TraceLevel::kEvents, "packet {} of {} is lost", packet.id, ToString(*packet.flow));
       return Duration::max();

@@ -28,8 +28,8 @@ class OwnershipScenario : public Scenario {
   // that is not closed.
   void AuditAllFlows();
   // The longest time in transit of the packets from `first_packet` on; Duration::max() if one is
-  // lost, unless it IsLostAtFailure().
-  Duration GetMaxPacketDelay(size_t first_packet);
+  // lost, except for up to `max_stranded_count` with SentPacket::IsLostAtFailure().
+  Duration GetMaxPacketDelay(size_t first_packet, int64_t max_stranded_count = 0);
 
   // Applies a swap to the store, as if an earlier request had been delayed.
   void ApplySwap();

@@ -15,7 +15,9 @@ TEST(PacketAgeTest, RepeatedPausesOfEveryShardMakeNoOldPacketAndFewCopies) {
            {1, 70ms}, {2, 70ms}, {3, 70ms}, {1, kLongPause}, {2, kLongPause}, {3, kLongPause}}) {
     Scenario sim({.seed = seed, .max_clock_drift = 0.02});
     for (uint32_t index = 0; index < 16; ++index) {
-      sim.ConnectFlow({sim.GetVm(), packet::Protocol::kUdp, {GetServerAddress(index), 443}});
+      // Only the pings wait for a worker, and so have copies.
+      const auto protocol = index % 2 == 0 ? packet::Protocol::kUdp : packet::Protocol::kIcmp;
+      sim.ConnectFlow({sim.GetVm(), protocol, {GetServerAddress(index), 443}});
     }
     const auto stop_pauses = StartRepeatedPauses(sim, min_pause, min_pause + 40ms, 20ms);
     for (const Time end = sim.now() + 10s; sim.now() < end; sim.RunFor(20ms)) {
@@ -28,6 +30,7 @@ TEST(PacketAgeTest, RepeatedPausesOfEveryShardMakeNoOldPacketAndFewCopies) {
     EXPECT_GT(sim.cluster().GetCounter(kAllRouters, "router.next_hop_failures"),
               min_pause == kLongPause ? 100 : 0);
     // Without a lookup, only a router and a relaying buddy retain the original.
+    EXPECT_GE(sim.cluster().transit_checker().GetMaxDepartureCount(), 2);
     EXPECT_LE(sim.cluster().transit_checker().GetMaxDepartureCount(), 3);
     for (const Flow& flow : sim.traffic().flows()) EXPECT_TRUE(sim.AuditFlow(flow));
   }

@@ -8,27 +8,30 @@ namespace shardnat::sim {
 namespace {
 
 constexpr SliceId kSlice = OwnershipScenario::kSlice;
+constexpr Duration kLoadInterval = 250us;
+constexpr Duration kDetectionTime = 10ms;  // Of a lost machine or link.
 
-// Every 250 us, opens a flow and sends a packet each way on an old one.
+// Every kLoadInterval, opens a flow and sends a packet each way on an old one.
 void RunLoad(OwnershipScenario& sim, Duration duration) {
   const FlowSpec spec = sim.MakeFlowSpec();
-  for (const Time end = sim.now() + duration; sim.now() < end; sim.RunFor(250us)) {
+  for (const Time end = sim.now() + duration; sim.now() < end; sim.RunFor(kLoadInterval)) {
     sim.traffic().OpenFlow(spec);
     sim.traffic().SendPacket(sim.traffic().flows().front(), Side::kVm);
     sim.traffic().SendPacket(sim.traffic().flows().front(), Side::kServer);
   }
 }
 
-// Runs load for `duration` after `change`, and returns the longest delay of any packet.
+// Runs load for `duration` after `change`, and returns the longest delay of any packet. A failure
+// may strand as many SYNs as start within `detection_time`.
 Duration MeasureDelay(OwnershipScenario& sim, Duration duration,
-                      const std::function<void()>& change) {
+                      const std::function<void()>& change, Duration detection_time = 0s) {
   sim.ConnectFlows(1);
   const size_t first_packet = sim.traffic().packets().size();
   RunLoad(sim, 20ms);
   change();
   RunLoad(sim, duration);
   sim.RunFor(100ms);
-  return sim.GetMaxPacketDelay(first_packet);
+  return sim.GetMaxPacketDelay(first_packet, detection_time / kLoadInterval);
 }
 
 Options MakeOptions(uint64_t seed) {
@@ -73,14 +76,16 @@ TEST(RecoveryTest, FailureOfOwnerOrBuddyLosesNoPacketOfOldOrNewFlows) {
     for (const Node shard : {kShardA, kShardB}) {
       SCOPED_TRACE(fmt::format("seed {}, {}", seed, ToString(shard)));
       OwnershipScenario crashed({.seed = seed});
-      EXPECT_LT(MeasureDelay(crashed, 200ms, [&] { crashed.cluster().CrashNode(shard); }), 100ms);
+      const auto crash_shard = [&] { crashed.cluster().CrashNode(shard); };
+      EXPECT_LT(MeasureDelay(crashed, 200ms, crash_shard, kDetectionTime), 100ms);
       const Selector cuts[] = {{.from = {shard}, .to = {kAllRouters}},
                                {.from = {kAllRouters}, .to = {shard}},
                                {.from = {shard}, .to = {kAllRouters}, .both_ways = true},
                                {.from = {shard}, .to = {Node::Router(0)}}};
       for (const Selector& cut : cuts) {
         OwnershipScenario sim({.seed = seed, .router_count = 1 + static_cast<int>(seed)});
-        EXPECT_LT(MeasureDelay(sim, 200ms, [&] { sim.network().DropMessages(cut); }), 100ms)
+        const auto cut_link = [&] { sim.network().DropMessages(cut); };
+        EXPECT_LT(MeasureDelay(sim, 200ms, cut_link, kDetectionTime), 100ms)
             << "cut " << &cut - cuts;
       }
     }
@@ -98,7 +103,8 @@ TEST(RecoveryTest, EvacuatedOrDrainedThirdShardIsBuddyUntilTheFailedShardReturns
       ASSERT_TRUE(sim.RunUntil(is_safe_to_stop, 10s));
       sim.RunFor(1s);
 
-      EXPECT_LT(MeasureDelay(sim, 300ms, [&] { sim.cluster().CrashNode(failed_shard); }), 200ms);
+      const auto crash_shard = [&] { sim.cluster().CrashNode(failed_shard); };
+      EXPECT_LT(MeasureDelay(sim, 300ms, crash_shard, kDetectionTime), 200ms);
       EXPECT_TRUE(sim.cluster().IsHealthy());
       EXPECT_FALSE(is_safe_to_stop());
       sim.cluster().StartNode(failed_shard);
@@ -142,13 +148,13 @@ TEST(RecoveryTest, FailbackToAMachineWithASlowNetworkLosesNoReply) {
 TEST(RecoveryTest, PausedOwnerCountsNoRefusalForFlowsThatItsSuccessorAdmitted) {
   for (const Duration pause : {100ms, 950ms, 3000ms}) {
     OwnershipScenario sim;
-    EXPECT_LT(MeasureDelay(sim, 80ms,
-                           [&] {
-                             sim.cluster().PauseNode(kShardA);
-                             sim.HoldWatch(kShardA);
-                             sim.CutLinks({kShardA}, {kAllShards});
-                           }),
-              100ms);
+    const auto pause_owner = [&] {
+      sim.cluster().PauseNode(kShardA);
+      sim.HoldWatch(kShardA);
+      sim.CutLinks({kShardA}, {kAllShards});
+    };
+    const Duration timeout = sim.cluster().options().shard.link.shard_heartbeat.GetTimeout();
+    EXPECT_LT(MeasureDelay(sim, 80ms, pause_owner, timeout + kDetectionTime), 100ms);
     sim.RunFor(pause);
     sim.cluster().ResumeNode(kShardA);
     sim.RunFor(5ms);

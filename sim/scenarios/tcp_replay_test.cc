@@ -200,8 +200,10 @@ TEST(TcpReplayTest, RouterReplayCausesFewerThanThreeDuplicateAcks) {
 // A conntrack at the server sees the duplicate ACKs before any agent does. Any other segment
 // restores its timeout.
 TEST(TcpReplayTest, OneAckFollowsTheDuplicateAcksOfTheServer) {
-  for (const bool crashes_router : {false, true}) {
-    const ReplayResult result = ReplayDeliveredSegments(crashes_router, /*are_acknowledged=*/false);
+  // A host replays no acknowledged data.
+  for (const auto& [crashes_router, are_acknowledged] :
+       {std::pair{false, false}, {false, true}, {true, false}}) {
+    const ReplayResult result = ReplayDeliveredSegments(crashes_router, are_acknowledged);
     ASSERT_EQ(result.later_packets.size(), 1);
     EXPECT_FALSE(result.later_packets.front().vm);
     const packet::PacketView ack = packet::ParsePacket(result.later_packets.front().bytes);
