@@ -83,6 +83,20 @@ a flow waited 433 ms, and the wait grows with ledgers times slices. Now a report
 **Counting every timeout as a refusal.** An owner that resumed from a pause counted its waiting first packets as refused,
 although routers had replayed them to its successor, which admitted them. See `refusal-counts.md`.
 
+## Late workers
+
+An invalid run of `peak-dedicated.toml` had 41,905 `quota_unavailable` refusals ([home-groups.md](home-groups.md)). To see whether lateness alone causes those, a scenario ran 8 shards, 340 tenants with a cap of 1,000,000
+and 1,000 new flows/s, and let each worker run for 0.2 ms in each period. These are the longest waits of an admitted flow, in one run each:
+
+| Period | No fault, or an added shard; with or without caps | A crash, without caps | A crash, with caps |
+|---|---|---|---|
+| 10 ms | 23 ms | 380 ms | 422 ms |
+| 30 ms | 71 ms | 590 ms | 752 ms |
+| 50 ms | 658 ms | 837 ms, and 4 flows lost | 842 ms, and 27 lost, of which 9 counted as `buddy_unreachable` |
+
+None was refused as `quota_unavailable`. Standing grants make the ledger irrelevant until a slice changes its owner, which then needs a few turns of two workers for each tenant's first grant.
+That run stalled for over a second, so such waits probably exceeded the 900 ms. Its count may also include the overload's: a backlog keeps its last obstacle as the reason of every later timeout. Neither was confirmed.
+
 ## Rate limits
 
 Escrow would delay first packets and strand tokens on idle slices. Instead each slice admits from its own copy of the
