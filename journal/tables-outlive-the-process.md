@@ -76,6 +76,12 @@ A seed lost a ping because it modelled a process's end as a pause, which routers
 Another loss occurred in 1 of 6,000 seeds. The next process did not know when its sessions were committed, so it dropped the copy of an unanswered datagram as a new buddy does.
 The entries already had their times, and the slice's header now has the table's.
 
+## BGP routes that the next process withdrew
+
+When all shards restarted together, a prefix lost its replies for about 20 ms. The exporter keeps the previous process's routes until every worker has announced,
+but a worker's constructor announced an empty list. So the routes were gone from then until its first iteration, which includes the copy of its tables.
+A worker now exports once in each control step, after all of its slices. `ip monitor` in the shards' namespaces showed the deletion; the border's table did not, because the gaps rarely overlap.
+
 ## Records that only a peer supplied
 
 Seeds 7000900950 and 7000800472 admitted a denied flow. A shard without etcd had got the rule from a peer, `policy add` had returned, and then every process restarted.

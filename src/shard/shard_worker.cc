@@ -382,6 +382,7 @@ Time ShardWorker::RunControlStep(InputState input_state) {
     if (slice.IsRemoved()) slice.TakeHeldInput(std::bind_front(&ShardWorker::RedirectInput, this));
     entry = slice.CanBeDestroyed() ? RemoveSlice(entry) : std::next(entry);
   }
+  context_.announcer.ExportChanges();
 
   const store::ClusterState& state = *context_.cluster_state;
   const replication::Settings& settings = context_.config.replication;

@@ -39,15 +39,22 @@ void RouteAnnouncer::Withdraw(SliceId slice) {
   if (announcements_.erase(slice) != 0) PublishState();
 }
 
+std::vector<Announcement> RouteAnnouncer::ListAnnouncements() const {
+  std::vector<Announcement> list;
+  for (const auto& [slice, announcement] : announcements_) list.push_back(announcement);
+  return list;
+}
+
+void RouteAnnouncer::ExportChanges() {
+  if (!std::exchange(has_unexported_change_, false) || !exporter_) return;
+  exporter_(ListAnnouncements(),
+            map_slices_.empty() ? std::nullopt : std::optional(map_slices_.front()));
+}
+
 void RouteAnnouncer::PublishState() {
+  has_unexported_change_ = true;
   ShardState state{.map_version = map_version_, .map_slices = map_slices_};
-  for (const auto& [slice, announcement] : announcements_) {
-    state.announcements.push_back(announcement);
-  }
-  if (exporter_) {
-    exporter_(state.announcements,
-              map_slices_.empty() ? std::nullopt : std::optional(map_slices_.front()));
-  }
+  state.announcements = ListAnnouncements();
   const std::string bytes = EncodeState(state);
   for (const Router& router : routers_) router.link->PublishState(AsBytes(bytes));
 }

@@ -34,6 +34,10 @@ class RouteAnnouncer {
   void Announce(const Announcement& announcement);
   void Withdraw(SliceId slice);
 
+  // Passes the announcements to the exporter if they have changed. Call it only once every slice
+  // has had its turn: a partial list would withdraw the routes of a restarted shard.
+  void ExportChanges();
+
   // The links that are up and not degraded.
   size_t GetHealthyLinkCount() const;
   bool AreMostLinksUnhealthy() const { return 2 * GetHealthyLinkCount() < routers_.size(); }
@@ -54,11 +58,13 @@ class RouteAnnouncer {
     RouterState state{};  // The default unless `link` is up.
   };
 
+  std::vector<Announcement> ListAnnouncements() const;
   void PublishState();
 
   LinkSet& links_;
   const Exporter exporter_;
   std::vector<Router> routers_;
+  bool has_unexported_change_ = false;
   MapVersion map_version_ = 0;
   std::vector<SliceId> map_slices_;
   absl::btree_map<SliceId, Announcement> announcements_;

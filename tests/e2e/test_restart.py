@@ -10,6 +10,7 @@ import shutil
 import signal
 import socket
 import struct
+import subprocess
 import time
 
 import pytest
@@ -47,6 +48,17 @@ def assert_no_slice_was_reset(cluster):
     assert not any(count_events(cluster, shard, "slice_reset") for shard in SHARDS)
 
 
+def assert_no_prefix_was_withdrawn(route_events):
+    """A route changes its metric by an addition and then a deletion."""
+    balances = {}
+    for event in route_events:
+        if "proto static" in event:
+            prefix = event.removeprefix("Deleted ").split()[0]
+            balances[prefix] = balances.get(prefix, 0) + (-1 if event.startswith("Deleted") else 1)
+            assert balances[prefix] >= 0, event
+    assert balances, "the monitor saw no exported route"
+
+
 @pytest.mark.parametrize("has_etcd", [True, False], ids=["with_etcd", "without_etcd"])
 def test_all_shards_restart_at_once(start_cluster, start_traffic, has_etcd):
     cluster = start_cluster(shards=3)
@@ -69,6 +81,31 @@ def test_all_shards_restart_at_once(start_cluster, start_traffic, has_etcd):
     assert restore_counts == [1, 1, 1] or (has_etcd and restore_counts == [0, 1, 1])
     assert not any(count_events(cluster, shard, "tables_discarded") for shard in SHARDS)
     assert_no_slice_was_reset(cluster)
+
+
+def test_restart_without_etcd_keeps_bgp_routes_and_the_latest_rule(start_cluster, start_traffic):
+    cluster = start_cluster(shards=3, fabric="bgp", hosts=1)
+    server = cluster.create_socket("internet")
+    server.bind((SERVER_ADDRESS, 25))
+    server.listen()
+    monitors = [cluster.spawn_in(name, "ip", "-4", "monitor", "route", stdout=subprocess.PIPE)
+                for name in SHARDS]
+    traffic = start_traffic(cluster)
+    traffic.open_flows(30)
+    pids = [cluster.describe_node(name)["pid"] for name in ("etcd-0", *SHARDS)]
+    cluster.run("policy", "add", "--default", "deny", "tcp", "--port=25")
+    for pid in pids:
+        os.kill(pid, signal.SIGKILL)
+    for name in SHARDS:
+        wait_for_exit(cluster, name)
+    run_on_all(cluster.start_node, SHARDS)
+    traffic.open_flows(30, protocols=["tcp"])
+    with pytest.raises(OSError, match="No route to host"):
+        cluster.create_socket("vm-1-0").connect(server.getsockname())
+    traffic.audit_flows()
+    for monitor in monitors:
+        monitor.kill()
+        assert_no_prefix_was_withdrawn(monitor.stdout)
 
 
 def test_kills_during_commits_snapshots_and_handoffs_reset_no_flow(start_cluster, start_traffic):
