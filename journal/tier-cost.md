@@ -66,7 +66,21 @@ At b697e1c0, three runs of `tier_mixed` gave 1.04, 1.34 and 0.91 times the peer.
 No vCPU was withheld (under 0.4 s in all for each run). Three such runs show neither a gain nor a regression.
 
 Three of the six searches ended at 579,000 packets/s, which means that they failed the first rate, 600,000, and passed every later one. A transient after the start
-may cap those results, because the search never retries a failed rate. That was not checked.
+may have capped those results, because the search never retried a failed rate. It now tries again each rate that failed before any had passed, on both sides.
+
+### The other cases
+
+Three runs each of d8101850's product code, on idle VMs except for the first pair of `tier_new_flows`, whose vCPUs waited 27 and 14 s:
+
+| Case | shardnat | Peer | Ratio | Release 0.6.0, alternating |
+|---|---|---|---|---|
+| `direct_mixed`, packets per CPU-second | 390k, 396k, 425k | 189k, 214k, 214k | 2.06, 1.86, 1.98 | Its rig does not run |
+| The same at 100,000 packets/s | 91k, 80k, 94k | 140k, 190k, 159k | 0.65, 0.42, 0.59 | |
+| `tier_new_flows`, connections per CPU-second | 4.0k, 6.7k, 11.3k | 22.3k, 23.2k, 24.8k | 0.18, 0.29, 0.45 | 0, 0.09, 0.08 |
+| The same, saturated, for each core | 11.9k, 12.7k, 17.6k | 23.0k, 23.2k, 23.4k | 0.52, 0.55, 0.75 | 0.19, 0.25, 0.18 |
+
+In `direct_mixed` a packet takes 1,517 to 1,649 ns on the queues' CPUs and 750 to 846 in the workers. In `tier_new_flows` the limit on the p99 delay ends the search at 7,000 to 21,000
+connections/s, where five CPUs pay mostly their fixed costs: the workers took 94, 57 and 37 us for a connection in those three runs. A first packet crosses four moderated queues, and the peer's does not wait for its replica.
 
 ### A packet's time beside the limits
 
@@ -135,7 +149,8 @@ Medians and ranges of three alternating runs on that contended VM (4 to 37 s of 
 | Highest delivered rate, all queues on one CPU | 422k (272k to 433k) | 300k (277k to 387k) |
 | The same without a router | 539k (474k to 541k) | 541k (528k to 591k) |
 
-All ranges overlap, and only the inbound median lies outside the range without the change. A decision needs an idle VM.
+All ranges overlap, and only the inbound median lies outside the range without the change. Three alternating runs of `direct_mixed` on an idle VM then decided it:
+409k (405k to 440k) packets per CPU-second with the change, and 396k (390k to 425k) without. The queues' CPUs took 1,505 to 1,667 ns and 1,517 to 1,649. It stays out.
 
 ### The cost of usage counting
 
