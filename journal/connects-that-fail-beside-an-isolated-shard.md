@@ -17,3 +17,12 @@ when its target commits a revocation, which an isolated shard cannot. So every r
 the first 600 ms of a fault of a shard's links, if the record shows that its tenant had its fair share of some slice's ports then. Runs without such a shortage are checked as before.
 
 **Test.** `FailedConnectTest.CutExcusesAFlowThatItsHomeMayHaveReferredBeforeItKnewOfTheCut`.
+
+## A home that has referred all of a pair's flows
+
+A later run had 39 such failures, at 20 a second from the cut's start. The map's hash key is random, so the slice that is short of ports is on a cut shard in only some runs.
+That slice refers about half of the crawler's flows, so one pair in six has no flow on its own home. A run that cut each shard in turn failed only
+in the cut of that slice's shard, with one connect, because its 8 s left only 0.2 s of starts whose retries all fell in it.
+
+The checker now counts a slice on which the tenant has its share as a possible home. It had also missed that share, by about 200 ports that the
+gateway holds until the next whole second. `FailedConnectTest.HomeMayBeASliceOnWhichTheTenantHasItsShare` tests the first change.

@@ -429,6 +429,19 @@ TEST_F(FailedConnectTest, CutExcusesAFlowThatItsHomeMayHaveReferredBeforeItKnewO
   EXPECT_FALSE(IsExcused());
 }
 
+TEST_F(FailedConnectTest, HomeMayBeASliceOnWhichTheTenantHasItsShare) {
+  AddEvent(Action::kPartition, {10s, 20s}, kShard0, kAllShards);
+  for (int index = 0; index < 57'343; ++index) AddFlow(8s, 40s, 0).vm = 1;
+  EXPECT_FALSE(IsExcused());
+  AddFlow(8s, 40s, 0).vm = 1;
+  EXPECT_TRUE(IsExcused());
+  record_.events.back().target.indexes = {2};
+  EXPECT_FALSE(IsExcused());
+  record_.events.back().target.indexes = {0};
+  record_.flows[1].tenant = 1;  // The failed flow's.
+  EXPECT_FALSE(IsExcused());
+}
+
 TEST_F(FailedConnectTest, SliceIsUnknownWithoutAFlowOfThePairUnderTheSameMap) {
   AddEvent(Action::kCrash, {10s, 20s}, kShard0);
   record_.flows.front().vm = 1;
@@ -515,6 +528,18 @@ TEST_F(CheckerTest, RedundancyRecoveryEndsWithTheFirstProtectedSample) {
   AddEvent(Action::kCrash, {10s, 20s}, kShard0);
   record_.shard_samples = {{10100ms, 1, 4}, {10200ms, 1, 1}, {10300ms, 1, 0}, {10400ms, 1, 0}};
   EXPECT_EQ(GetMetric(kRedundancyRecoveryS), 0.3);
+}
+
+TEST_F(CheckerTest, RedundancyRecoveryCanEndAfterTheRestart) {
+  AddEvent(Action::kCrash, {10s, 11s}, kShard0);
+  record_.shard_samples = {{10100ms, 1, 4}, {11500ms, 1, 1}, {11600ms, 1, 0}, {16s, 1, 1}};
+  EXPECT_EQ(GetMetric(kRedundancyRecoveryS), 1.6);
+}
+
+TEST_F(CheckerTest, NoSliceIsProtectedWhileAllShardsAreDown) {
+  AddEvent(Action::kCrash, {10s, 15s}, kAllShards);
+  record_.shard_samples = {{16s, 0, 0}, {16100ms, 1, 2}, {16500ms, 1, 0}};
+  EXPECT_EQ(GetMetric(kRedundancyRecoveryS), 6.5);
 }
 
 TEST_F(CheckerTest, CostIsMeasuredInTheCostWindow) {

@@ -16,6 +16,8 @@ constexpr int kReplicaCount = 2;
 constexpr Micros kPortReportLifetime = 600ms;
 // A first packet that was sent this long before a fault can still await its commit then.
 constexpr Micros kReferralDelay = 50ms;
+// A closed session and its port's quarantine each end at the next whole second.
+constexpr Micros kPortReleaseDelay = 2s;
 
 bool NamesShards(const Fault& fault) {
   return !fault.affected_nodes.empty() && fault.affected_nodes.front().role == Role::kShard;
@@ -29,10 +31,11 @@ Interval GetReferralInterval(const Fault& fault) {
   return {fault.interval.begin - kReferralDelay, fault.interval.begin + kPortReportLifetime};
 }
 
-// Returns those of `tenants`, which all parts must agree on, that may have had their fair share of
-// some slice's ports in `interval`.
-std::set<uint32_t> SelectReferredTenants(const ObservedRun& run, Interval interval,
-                                         const std::set<uint32_t>& tenants) {
+// Returns the slices of whose ports each of `tenants`, which all parts must agree on, may have had
+// its fair share in `interval`.
+std::multimap<uint32_t, Ipv4Prefix> FindShortages(const ObservedRun& run, Interval interval,
+                                                  const std::set<uint32_t>& tenants) {
+  interval.begin -= kPortReleaseDelay;
   // For each slice, the ports that all tenants hold, and then those of each of `tenants`.
   std::map<Ipv4Prefix, size_t> row_starts;
   for (const RouteRecord& route : run.GetRecord().routes)
@@ -52,16 +55,16 @@ std::set<uint32_t> SelectReferredTenants(const ObservedRun& run, Interval interv
       ++counts[row_start + column->second];
   }
   run.GetParts().SumRows(counts);
-  std::set<uint32_t> referred_tenants;
+  std::multimap<uint32_t, Ipv4Prefix> shortages;
   for (const auto& [slice, row_start] : row_starts) {
     const double free_count =
         static_cast<double>(slice.GetAddressCount()) * kPortsPerPublicAddress - counts[row_start];
     for (const auto& [tenant, column] : columns) {
       if (counts[row_start + column] >= kFairShareAlpha * free_count)
-        referred_tenants.insert(tenant);
+        shortages.emplace(tenant, slice);
     }
   }
-  return referred_tenants;
+  return shortages;
 }
 
 }  // namespace
@@ -89,14 +92,14 @@ FaultScope::FaultScope(const ObservedRun& run, std::span<const FlowIndex> failed
     }
   }
   for (const Fault& fault : run.GetFaults()) {
-    const Interval interval = GetReferralInterval(fault);
+    const Interval interval{GetReferralInterval(fault).begin, fault.window.end};
     std::set<uint32_t> tenants;
     for (const FlowIndex index : failed_flows) {
       if (interval.Contains(record.flows[index].start)) tenants.insert(record.flows[index].tenant);
     }
     tenants = run.GetParts().UniteSets(tenants);
-    if (tenants.empty()) continue;
-    referred_tenants_[fault.event_index] = SelectReferredTenants(run, interval, tenants);
+    auto& shortages = shortages_[fault.event_index];
+    if (!tenants.empty()) shortages = FindShortages(run, GetReferralInterval(fault), tenants);
   }
 }
 
@@ -127,7 +130,11 @@ bool FaultScope::MayAffectSlice(const Fault& fault, const FlowRecord& flow,
   const PairHistory& pair = pairs_.at({flow.vm, flow.server_address});
   const std::optional<int> map_index = FindMapIndex(transmissions);
   if (!map_index || !pair.map_indexes.contains(*map_index)) return true;
-  for (const Ipv4Address address : pair.public_addresses) {
+  // A slice that is short of ports may have referred all of the pair's admitted flows.
+  std::set<Ipv4Address> addresses = pair.public_addresses;
+  const auto [begin, end] = shortages_.at(fault.event_index).equal_range(flow.tenant);
+  for (auto shortage = begin; shortage != end; ++shortage) addresses.insert(shortage->second.base);
+  for (const Ipv4Address address : addresses) {
     for (const int owner : run_.GetRoutes().GetOwners(address, fault.interval)) {
       const auto contains_owner = [owner](const NodeSet& nodes) {
         return nodes.Contains(Role::kShard, owner);
@@ -142,7 +149,7 @@ bool FaultScope::MayBeReferredToFault(const Fault& fault, const FlowRecord& flow
   // A referral ends only when its target revokes it, so the flow's retries go there too. A target
   // that has stopped has a successor, which admits them.
   return fault.event->IsOnLinks() && GetReferralInterval(fault).Contains(flow.start) &&
-         referred_tenants_.at(fault.event_index).contains(flow.tenant);
+         shortages_.at(fault.event_index).contains(flow.tenant);
 }
 
 bool FaultScope::MayLackBuddies(Interval interval) const {

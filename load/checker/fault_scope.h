@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <span>
@@ -43,8 +44,8 @@ class FaultScope {
   const ObservedRun& run_;
   std::vector<Interval> placement_changes_;
   absl::flat_hash_map<std::pair<uint32_t, Ipv4Address>, PairHistory> pairs_;  // By VM and server.
-  // By a fault's event index, the tenants for which some slice had no port at its start.
-  absl::flat_hash_map<size_t, std::set<uint32_t>> referred_tenants_;
+  // By a fault's event index, each tenant with the slices that had no port for it at the start.
+  absl::flat_hash_map<size_t, std::multimap<uint32_t, Ipv4Prefix>> shortages_;
 };
 
 }  // namespace shardnat::load
