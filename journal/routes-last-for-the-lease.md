@@ -19,6 +19,10 @@ The router then replays only the classes that XDP left to the worker, and after 
 
 A stopped worker cannot withdraw a removed slice, and a router does not read etcd. So shards publish their map's slices as a bitmap, and a newer map without the slice ends the route.
 
+A stopped worker does not learn of its replacement either. When no current replica had a route for 60 ms, routers used such a former replica, whose XDP program dropped a newer session's reply as
+unsolicited (seed 4000800342). It now leaves unmatched replies to a stopped worker, so routers replay them. Ranking that replica lower would instead stall the flows that it can translate.
+The price is that routers also hold a copy of unsolicited packets while a slice has no worker.
+
 ## BGP
 
 The watchdog adds a constant to each metric, which keeps their order. After a crash it stays until the lease has ended, or until no demoted route is left, so it never touches the routes of the next process.

@@ -71,6 +71,18 @@ TEST_P(StoppedWorkersTest, NewerRecordWinsAmongStoppedReplicas) {
   EXPECT_TRUE(sim_.AuditFlow(new_flow));
 }
 
+// The routers use A, whose table lacks the session, while no current replica has a route.
+TEST_P(StoppedWorkersTest, ReplyThatAFormerReplicaCannotTranslateWaitsForTheOwner) {
+  StopProcesses({kShardA});
+  sim_.RunFor(1s);
+  const Flow& new_flow = sim_.ConnectFlow(sim_.MakeFlowSpec());
+  const Network::RuleId cut = sim_.CutLinks({kShardB, kShardC, kShardD}, {kAllRouters});
+  sim_.RunFor(200ms);
+  ASSERT_EQ(FindNextHop(), kShardA.ToShardId());
+  sim_.ScheduleAfter(100ms, [&] { sim_.network().RemoveRule(cut); });
+  EXPECT_TRUE(sim_.ProbeFlow(new_flow, Side::kServer));
+}
+
 // The originals wait at the owner, which relays them if it has been replaced meanwhile. It may
 // refuse those that have waited for over 400 ms. See shard::CreditIssuer.
 TEST(ShortPauseTest, LosesNoFirstPacket) {

@@ -58,6 +58,7 @@ struct SessionQuery {
 
 // What a slice allows at one moment.
 struct SliceState {
+  uint64_t time_ns = 0;
   TableId table = 0;
   bool has_lease = false;
   bool is_complete = false;
@@ -75,17 +76,22 @@ class TableReader {
     const auto* slice = GetEntry<SliceEntry>(ToNumber(id));
     if (slice == nullptr) return {};
     // In this order, so that the lease of a new table is never applied to the previous one.
-    SliceState state{.has_lease = now_ns < tunnel::LoadShared(slice->lease_end_ns)};
+    SliceState state{.time_ns = now_ns,
+                     .has_lease = now_ns < tunnel::LoadShared(slice->lease_end_ns)};
     state.table = tunnel::LoadShared(slice->table);
     state.is_complete = tunnel::LoadShared(slice->is_complete);
     state.ip_id_parity = tunnel::LoadShared(slice->ip_id_parity);
     return state;
   }
 
-  // Whether the table that `state` describes is still the slice's, so that a miss in it counts.
+  // Whether the table that `state` describes is still the slice's, so that a miss in it counts. A
+  // stopped worker may have been replaced unawares, and routers replay what is left to it.
   bool IsCurrent(SliceId id, const SliceState& state) const {
     const auto* slice = GetEntry<SliceEntry>(ToNumber(id));
-    return slice != nullptr && tunnel::LoadShared(slice->table) == state.table;
+    const WorkerEntry& worker =
+        tunnel::GetElement(shard_.workers, uint32_t{ToNumber(id)} % shard_.settings.worker_count);
+    return slice != nullptr && tunnel::LoadShared(slice->table) == state.table &&
+           state.time_ns < tunnel::LoadShared(worker.heartbeat_end_ns);
   }
 
   bool IsSoleHolder(SliceId id, MapVersion version) const {

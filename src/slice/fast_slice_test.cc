@@ -25,6 +25,7 @@ struct Shard {
     replica.has_idle_buddy = false;
     replica.vm_location = GetVm().GetLocation();
     fastpath::SetClusterKeys(replica.tables, {&fastpath::GetTestKey(), 1});
+    fastpath::ReportWorkerProgress(replica.tables, /*worker_index=*/0, kNever, kNever);
   }
 
   static fastpath::TestFlow GetVm() {
