@@ -48,13 +48,14 @@ packet::PacketSpec MakeDatagram(std::string payload) {
           .payload = std::move(payload)};
 }
 
-ScriptedReplica::ScriptedReplica(SliceId id, const Settings& settings, uint32_t fast_path_capacity)
+ScriptedReplica::ScriptedReplica(SliceId id, const Settings& settings, uint32_t fast_path_capacity,
+                                 store::SliceKind kind)
     : tables(fastpath::TableSet::Allocate(
           {.session_capacity = fast_path_capacity, .vm_capacity = 1024, .slice_capacity = 3},
           random, arena)),
       fast_slice(tables, pool, id, GetPrefix(id)),
       slice(id, GetPrefix(id), settings, kLease, Random(ToNumber(id)), now, *this, nullptr,
-            fast_slice),
+            fast_slice, kind),
       id_(id) {
   slice.SetMap(MakeUniformMap(1, kSliceA));
 }

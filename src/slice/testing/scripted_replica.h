@@ -47,7 +47,8 @@ class ScriptedReplica : private SliceOutput {
 
   // Starts as a buddy, with map version 1, in which A is the home.
   explicit ScriptedReplica(SliceId id, const Settings& settings = {},
-                           uint32_t fast_path_capacity = 1 << 18);
+                           uint32_t fast_path_capacity = 1 << 18,
+                           store::SliceKind kind = store::SliceKind::kNative);
 
   void StartOwning(replication::OwnershipCause cause = replication::OwnershipCause::kCreation);
   // Commits the log, after applying its new records to `buddy` if that is not null.
