@@ -13,6 +13,24 @@ void FormerReplicas::HandleRecord(Time now, const store::SliceRecord& record) {
     leases_.try_emplace(entry, Lease{now, now + entry.lease, now});
     max_lease_ = std::max(max_lease_, entry.lease);
   }
+  RecordLocations(record);
+}
+
+void FormerReplicas::RecordLocations(const store::SliceRecord& record) {
+  std::vector<store::ReplicaId> replicas{record.owner, record.buddy.value_or(record.owner)};
+  for (const store::FormerReplica& entry : record.former_replicas)
+    replicas.push_back(entry.replica);
+  std::erase_if(locations_,
+                [&](const auto& entry) { return std::ranges::count(replicas, entry.first) == 0; });
+  for (const store::ReplicaId replica : replicas) {
+    const store::ShardRegistration* registration =
+        context_.environment.GetClusterState().registrations.Find(replica.shard);
+    if (registration != nullptr && !registration->machine_id.empty() &&
+        (registration->incarnation == replica.incarnation ||
+         registration->HasDisabled(replica.incarnation))) {
+      locations_.try_emplace(replica, registration->machine_id, registration->endpoint);
+    }
+  }
 }
 
 void FormerReplicas::HandleSnapshot(Time now) {
@@ -45,8 +63,12 @@ bool FormerReplicas::IsDisabled(const store::FormerReplica& entry) {
                                   : environment.GetPeerLink(entry.slice, shard).incarnation;
   const store::ShardRegistration* registration =
       environment.GetClusterState().registrations.Find(shard);
-  return registration != nullptr && registration->HasDisabled(incarnation) &&
-         incarnation < running && running <= registration->incarnation;
+  if (registration == nullptr || running <= incarnation || running > registration->incarnation)
+    return false;
+  const auto location = locations_.find(entry.replica);
+  return registration->HasDisabled(incarnation) ||
+         (running == registration->incarnation && location != locations_.end() &&
+          location->second == Location(registration->machine_id, registration->endpoint));
 }
 
 void FormerReplicas::SendQuery(const store::FormerReplica& entry,

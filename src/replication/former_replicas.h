@@ -1,6 +1,8 @@
 #pragma once
 
 #include <map>
+#include <string>
+#include <utility>
 #include <vector>
 
 #include "replication/messages.h"
@@ -40,6 +42,10 @@ class FormerReplicas {
     bool has_ended = false;
   };
 
+  // What identifies the machine of a replica.
+  using Location = std::pair<std::string, Endpoint>;
+
+  void RecordLocations(const store::SliceRecord& record);
   void EndLease(Time now, Lease& lease);
   // Whether a later process of the entry's shard runs on the same machine.
   bool IsDisabled(const store::FormerReplica& entry);
@@ -47,6 +53,8 @@ class FormerReplicas {
 
   Context& context_;
   std::map<store::FormerReplica, Lease> leases_;
+  // Of the record's replicas and former ones. A store that loses a registration forgets this.
+  std::map<store::ReplicaId, Location> locations_;
   Duration max_lease_{};
   Time last_return_time_ = Time::min();
 };

@@ -83,6 +83,15 @@ TEST_F(FormerReplicasTest, NoProcessAfterAMoveToAnotherMachineReturnsTheLease) {
   }
 }
 
+// Its registration then covers no earlier process, as after a loss of the store's data.
+TEST_F(FormerReplicasTest, ProcessThatIsBackOnTheFirstMachineReturnsTheLease) {
+  ReplaceSilentBuddy();
+  CrashShard(kShardB);
+  StartShard(kShardB, "other");
+  RestartShardB("original");
+  EXPECT_TRUE(RunUntil(300ms, [&] { return !IsWaiting(kShardA); }));
+}
+
 TEST_F(FormerReplicasTest, RegistrationReturnsNothingBeforeTheProcessRuns) {
   ReplaceSilentBuddy();
   RestartShardB("original");
