@@ -28,6 +28,7 @@ The record also states the lease in force. A holder uses the shorter of that and
 |---|---|
 | The replica still runs | It answers the owner's query once it knows of its replacement and has no lease |
 | It has restarted or rebooted | Its shard's registration has the same machine id and endpoint, **and the new process's link has come up** |
+| The same, but etcd has lost the earlier registration (seed 4000002015) | The owner remembers the machine id and endpoint of each replica that it has seen in the record |
 | It runs elsewhere now | None. The lease expires |
 
 The design asked for a boot id. That is unnecessary: a worker starts only after its program has replaced the old one and it has zeroed the old program's pinned leases, so the link proves both cases.
@@ -45,20 +46,10 @@ Now the next ordinary write removes it. A write of its own follows only for a sh
 | Another VM takes its tuple | Free at once | Withheld for the lease. The flow index cannot hold both sessions |
 
 Dormancy is a fourth `IdleState`, so a packet renews the session as it would an overdue one, without admission. The slice then raises its own quota, and the ledger grants less to others.
-A SYN or DNS query with a new number is a new flow and is admitted as usual. Any other UDP packet revives the session, because the host cannot tell a one-way stream from a new flow. A tenant can thus exceed its cap by its dormant UDP sessions.
-At first such a packet also bypassed the policy and a tenant's new dedicated addresses, which an outside check found after one plain crash. Now the policy applies unless the host has seen a reply.
-Applying the addresses' rules too changed the endpoint of 52 of 52 one-way flows at the end of a partition. A new `deny` still cuts such a flow.
+A packet with another number or [tag](flow-tags.md) is a new flow and is admitted as usual.
 
-### A reused tuple whose address is no longer allowed
-
-The owner used to give such a flow another endpoint, and withhold the old port. The same check then cut a deposed owner off with a router, and later crashed the other router.
-The deposed owner translated the new connections with the old endpoints, and the servers reset 29 of 60. That risk had lasted 10 s, and now lasted 20 minutes.
-
-| Option | Cost |
-|---|---|
-| Refuse the flow | A client with fixed ports cannot connect for 20 minutes after a plain crash |
-| Deliveries carry the epoch, and the host drops a RST from an older one than its SYN-ACK's | None for users, and probably the right fix. Not built: it changes the tunnel and the host's BPF program |
-| **Keep the endpoint while a lease of over 10 s runs** | Such a flow can leave from a drained address, or from a shared one although its tenant has dedicated addresses |
+Before packets had tags, the owner could not tell a one-way UDP stream from a new flow. Letting every such packet revive the session bypassed the policy and a tenant's new addresses.
+Applying the addresses' rules changed the endpoint of 52 of 52 one-way flows at the end of a partition. Giving a reused tuple another endpoint let a deposed owner reset 29 of 60 connections.
 
 A held session's timer fires every 10 s. Firing all timers at a return would be exact, but would log a checkpoint of every active session at each planned change.
 
@@ -90,17 +81,16 @@ But these wrong answers remained, and the first needs only one ordinary failure:
 | Cut a shard off with one router, and `shard remove --force` it. Reuse its tuples, and crash the other router | 12 of 12 were reset, and none with 10 s |
 | In the same cut, `session delete` | It reported 46 deleted, which the former replica still forwarded 27 s later |
 
-All come from one gap: a host uses a former replica without knowing it. If deliveries and outbound packets carried the epoch of the flow's session, a former replica could refuse a newer connection, and the owner could give it any endpoint.
-Tests that wait for a lease's end already pin 10 s, so the default can change with one line once that is built.
+All came from one gap: a host uses a former replica without knowing it. [Flow tags](flow-tags.md) close it.
 
 ## Limits
 
 - While a slice has no buddy, nothing commits. So during the outage itself, its closed connections still count against their caps.
+  The survivor could tell the ledger of each close, but it cannot know that the other replica is dead. That one may reach etcd, have a new buddy and reuse the same quota, so the tenant would exceed its cap.
+  A safe version makes every owner ask the ledger before it reuses any quota, which costs each capped flow a round trip to help a double fault.
 - A session whose expiry is announced, or that is overdue or dormant, needs its owner. A buddy alone drops its packets.
 - A replica that gets a snapshot, and an owner that restarts, no longer know which sessions are older than a listed replacement. They retain all that exist then. A restart also restarts the wait.
 - Any later return or change of owner within the lease restarts a dormant session's idle timeout.
-- A return does not shorten the wait of a withheld port.
 - If etcd fails between a proposal and its answer while the buddy works, all of the slice's sessions are retained until etcd answers or the lease ends. Its new flows are referred once the ports run out.
-- A shard that registers while etcd has lost its previous registration returns no earlier lease, so those expire. Seed 4000002015, whose lease is an hour, fails its final wait for that reason.
-- After `shard remove --force` of a shard that still runs, a reused tuple gets another slice. If a router then falls back to that shard, it resets the connection (12 of 12 in a check).
+- If etcd has lost a shard's previous registration, only an owner that had seen it accepts that shard's restart as a return.
 - If etcd loses its data and no shard writes the record back, the list is lost too, and `slice reopen` relies on the operator.

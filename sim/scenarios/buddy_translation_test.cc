@@ -92,9 +92,8 @@ TEST(BuddyTranslationTest, SegmentFollowsItsReferralWhicheverShardHasCrashed) {
   for (const Node crashed_shard : {kShardA, kShardB, kShardC, kShardD}) {
     OwnershipScenario sim(options);
     for (int index = 0; index < 20; ++index) sim.ConnectFlows(1);
-    // The host forgets which slices have the sessions.
-    sim.cluster().CrashNode(Node::Host(0));
-    sim.cluster().StartNode(Node::Host(0));
+    // The next host does not know which slices have the sessions.
+    sim.cluster().MoveVm(sim.GetVm(1, 0), Node::Host(1));
     sim.RunFor(1s);
     ExpectFlowsToPassWithoutStoreAnd(crashed_shard, sim);
   }

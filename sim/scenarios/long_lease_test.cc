@@ -1,6 +1,6 @@
 // A lease that outlasts the port quarantine and the idle timeouts.
 
-#include "sim/scenarios/ownership_scenario.h"
+#include "sim/scenarios/lease_scenario.h"
 #include "store/actions.h"
 #include "store/queries.h"
 
@@ -11,53 +11,6 @@ using packet::Protocol;
 
 constexpr SliceId kSlice = OwnershipScenario::kSlice;
 constexpr TenantId kTenant{1};
-constexpr Duration kLease = 30s;
-// For any session to expire, and its port to leave the quarantine, with a lease of 700 ms.
-constexpr Duration kShortExpiryTime = 7s;
-
-Options MakeOptions(int port_count = 100) {
-  Options options{.has_single_homed_hosts = true};
-  UseShortTimers(options);
-  options.shard.replication.confirmation_timeout = options.shard.replication.lease;
-  options.shard.replication.lease = kLease;
-  options.shard.slice.nat.outage_extension = 0s;
-  SetPortCount(options, port_count);
-  return options;
-}
-
-class LeaseScenario : public OwnershipScenario {
- public:
-  using OwnershipScenario::OwnershipScenario;
-
-  // Host 0 then reaches only A, and host 1 only the next owner.
-  Network::RuleId DeposeUnawareOwner() {
-    const Network::RuleId cut =
-        CutLinks({kShardA, Node::Router(0)}, {kShardB, kShardC, kShardD, Node::Router(1), kStore});
-    EXPECT_TRUE(WaitUntilReplaced(kShardA));
-    return cut;
-  }
-  [[nodiscard]] bool WaitUntilReplaced(Node shard) {
-    return RunUntil(
-        [&] {
-          return GetOwner(kSlice) != shard && GetBuddy(kSlice) != shard &&
-                 cluster().IsProtected(kSlice);
-        },
-        3s);
-  }
-  slice::SliceStatus GetOwnerStatus(SliceId slice = kSlice) {
-    return cluster().FindSlice(GetOwner(slice), slice)->GetStatus();
-  }
-  void ExpectOutboundTraffic(const Flow& flow, Duration duration) {
-    for (const Time end = now() + duration; now() < end; RunFor(200ms)) {
-      ASSERT_TRUE(ProbeFlow(flow, Side::kVm));
-    }
-  }
-  // Whether a new flow of host 1, whose home is `slice`, reaches its server.
-  bool TryNewFlow(SliceId slice = kSlice) {
-    const FlowSpec spec = PlaceOnSlice({GetVm(1, 1), Protocol::kUdp}, slice);
-    return ConnectFlow(spec).is_established;
-  }
-};
 
 // Loses the store and `lost_shard`, and later repairs only the store.
 void ExpectFlowsToContinue(Options options, Node lost_shard, Duration duration) {
@@ -93,7 +46,7 @@ TEST(LongLeaseTest, FlowsContinueForAnHourWithoutTheStoreAndEitherReplica) {
 }
 
 TEST(LongLeaseTest, FlowThatOnlyADeposedOwnerServesKeepsItsPort) {
-  Options options = MakeOptions(/*port_count=*/1);
+  Options options = MakeLongLeaseOptions(/*port_count=*/1);
   options.shard.slice.nat.timeouts.udp = 4s;
   LeaseScenario sim(options);
   const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kUdp));
@@ -112,7 +65,7 @@ TEST(LongLeaseTest, FlowThatOnlyADeposedOwnerServesKeepsItsPort) {
 }
 
 TEST(LongLeaseTest, DormantSessionLeavesTheCapAndReturnsToItWithoutARefusal) {
-  Options options = MakeOptions();
+  Options options = MakeLongLeaseOptions();
   options.shard.slice.nat.timeouts.tcp_established = 1h;
   // The next owner of a failback would count the sessions anew.
   options.shard.replication.hold_down = options.shard.replication.max_hold_down = 1h;
@@ -136,7 +89,7 @@ TEST(LongLeaseTest, DormantSessionLeavesTheCapAndReturnsToItWithoutARefusal) {
 }
 
 TEST(LongLeaseTest, NewConnectionOnADormantSessionIsAdmittedLikeAnyOther) {
-  LeaseScenario sim(MakeOptions());
+  LeaseScenario sim(MakeLongLeaseOptions());
   sim.administrator().SetTenantSettings(kTenant, {.session_cap = 1});
   sim.RunFor(500ms);
   FlowSpec spec = sim.MakeFlowSpec();
@@ -150,7 +103,7 @@ TEST(LongLeaseTest, NewConnectionOnADormantSessionIsAdmittedLikeAnyOther) {
 }
 
 TEST(LongLeaseTest, OneWayFlowOfADeposedOwnerKeepsItsDrainedAddress) {
-  Options options = MakeOptions();
+  Options options = MakeLongLeaseOptions();
   options.addresses_per_slice = 2;
   options.shard.slice.nat.timeouts.udp = 4s;
   LeaseScenario sim(options);
@@ -162,32 +115,6 @@ TEST(LongLeaseTest, OneWayFlowOfADeposedOwnerKeepsItsDrainedAddress) {
   sim.network().RemoveRule(cut);
   sim.RunFor(1s);
   sim.ExpectOutboundTraffic(flow, 1s);
-}
-
-TEST(LongLeaseTest, ReusedTupleKeepsADrainedAddressThatADeposedOwnerMayUse) {
-  Options options = MakeOptions();
-  options.has_single_homed_hosts = false;
-  options.addresses_per_slice = 2;
-  options.shard.slice.nat.timeouts.tcp_established = 1h;
-  LeaseScenario sim(options);
-  FlowSpec spec = sim.MakeFlowSpec();
-  spec.inside_port = 5000;
-  const Flow& first = sim.ConnectFlow(spec);
-  const Network::RuleId edge_cut = sim.CutLinks({Node::Router(0)}, {kAllHosts, kUpstream});
-  sim.DeposeUnawareOwner();
-  sim.RunFor(1s);
-  sim.traffic().CloseFlow(first, Side::kServer);
-  AbortOnError(
-      sim.administrator().DrainAddress(first.public_endpoint->address, /*is_drained=*/true));
-  sim.RunFor(3s);
-  const Flow& second = sim.ConnectFlow(spec);
-  ASSERT_TRUE(second.is_established);
-  EXPECT_EQ(second.public_endpoint, first.public_endpoint);
-
-  sim.network().RemoveRule(edge_cut);
-  sim.CutLinks({Node::Router(1)}, {kAllHosts});
-  sim.RunFor(2s);
-  EXPECT_TRUE(sim.ProbeFlow(second, Side::kVm));
 }
 
 // Three connections close and three flows idle after the loss of A.
@@ -220,7 +147,7 @@ class LostOwnerTest : public testing::Test {
     return sim_.RunUntil([&] { return sim_.GetOwnerStatus().session_count == 0; }, timeout, 50ms);
   }
 
-  LeaseScenario sim_{MakeOptions()};
+  LeaseScenario sim_{MakeLongLeaseOptions()};
   Time loss_time_;
 };
 
@@ -229,7 +156,7 @@ TEST_F(LostOwnerTest, CapIsFreeAtOnceAndThePortsAfterTheLease) {
   const auto holders = sim_.cluster().GetReplicaStatus(kShardB, kSlice)->lease_holders;
   ASSERT_EQ(holders.size(), 1);
   EXPECT_EQ(holders.front().shard, kShardA.ToShardId());
-  sim_.RunFor(loss_time_ + kLease - sim_.now());
+  sim_.RunFor(loss_time_ + kLongLease - sim_.now());
   EXPECT_EQ(sim_.GetOwnerStatus().ports.retained_count, kFlowCount);
   EXPECT_TRUE(WaitUntilEmpty(2500ms));
 }
@@ -244,7 +171,7 @@ TEST_F(LostOwnerTest, HandoffKeepsTheCapFreeAndThePortsBound) {
   ASSERT_TRUE(sim_.WaitUntilReplaced(kShardB));
   sim_.RunFor(3s);
   ExpectFreeCapAndRetainedPorts();
-  EXPECT_TRUE(WaitUntilEmpty(loss_time_ + kLease + 2500ms - sim_.now()));
+  EXPECT_TRUE(WaitUntilEmpty(loss_time_ + kLongLease + 2500ms - sim_.now()));
 }
 
 TEST_F(LostOwnerTest, RestartKeepsTheCapFreeAndThePortsBound) {
@@ -257,7 +184,7 @@ TEST_F(LostOwnerTest, RestartKeepsTheCapFreeAndThePortsBound) {
 
 // Router 0 hears only the deposed owner, but reaches the next one through router 1.
 TEST(LongLeaseTest, NewFlowsAvoidADeposedOwnerAfterTheConfirmationTimeout) {
-  LeaseScenario sim(MakeOptions());
+  LeaseScenario sim(MakeLongLeaseOptions());
   sim.CutLinks({kShardA}, {kAllShards, Node::Router(1), kStore});
   sim.CutLinks({Node::Router(0)}, {kShardB, kShardC, kShardD});
   ASSERT_TRUE(sim.WaitUntilReplaced(kShardA));
@@ -265,8 +192,24 @@ TEST(LongLeaseTest, NewFlowsAvoidADeposedOwnerAfterTheConfirmationTimeout) {
   EXPECT_TRUE(sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kUdp)).is_established);
 }
 
-TEST(LongLeaseTest, PortOfADisplacedSessionIsWithheld) {
-  LeaseScenario sim(MakeOptions(/*port_count=*/1));
+TEST(LongLeaseTest, ReusedTupleKeepsItsPortFromOtherFlowsForTheLease) {
+  LeaseScenario sim(MakeLongLeaseOptions(/*port_count=*/1));
+  FlowSpec spec = sim.MakeFlowSpec();
+  spec.inside_port = 5000;
+  const Flow& first = sim.ConnectFlow(spec);
+  sim.cluster().CrashNode(kShardA);
+  ASSERT_TRUE(sim.WaitUntilReplaced(kShardA));
+  sim.traffic().CloseFlow(first, Side::kServer);
+  sim.RunFor(10ms);
+  const Flow& second = sim.ConnectFlow(spec);
+  ASSERT_EQ(second.public_endpoint, first.public_endpoint);
+  sim.traffic().CloseFlow(second, Side::kServer);
+  sim.RunFor(kShortExpiryTime);
+  EXPECT_FALSE(sim.TryNewFlow());
+}
+
+void ExpectDisplacedPortToBeWithheld(const std::function<void(LeaseScenario&)>& end_lease) {
+  LeaseScenario sim(MakeLongLeaseOptions(/*port_count=*/1));
   FlowSpec spec = sim.MakeFlowSpec(Protocol::kUdp, /*host=*/1);
   spec.inside_port = 5000;
   sim.traffic().AbandonFlow(sim.ConnectFlow(spec));
@@ -278,8 +221,19 @@ TEST(LongLeaseTest, PortOfADisplacedSessionIsWithheld) {
   ASSERT_EQ(sim.GetOwnerStatus().session_count, 0);
   sim.RunFor(kShortExpiryTime);
   EXPECT_FALSE(sim.ConnectFlow(spec).is_established);
-  sim.RunFor(kLease);
+  end_lease(sim);
   EXPECT_TRUE(sim.ConnectFlow(spec).is_established);
+}
+
+TEST(LongLeaseTest, PortOfADisplacedSessionIsWithheld) {
+  ExpectDisplacedPortToBeWithheld([](LeaseScenario& sim) { sim.RunFor(kLongLease); });
+}
+
+TEST(LongLeaseTest, ReturnFreesThePortOfADisplacedSession) {
+  ExpectDisplacedPortToBeWithheld([](LeaseScenario& sim) {
+    sim.cluster().ResumeNode(kShardA);
+    sim.RunFor(kShortExpiryTime);
+  });
 }
 
 // The process of A ends, and its XDP program keeps the table and the lease.
@@ -298,14 +252,14 @@ class LostSliceTest : public testing::Test {
   }
   void ExpectClosedUntilTheReturn(SliceId slice) {
     ASSERT_TRUE(sim_.RunUntil([&] { return sim_.cluster().IsProtected(slice); }, 3s));
-    EXPECT_GT(sim_.GetOwnerStatus(slice).closed_duration, kLease);
+    EXPECT_GT(sim_.GetOwnerStatus(slice).closed_duration, kLongLease);
     AbortOnError(sim_.administrator().ReopenSlice(slice));
     EXPECT_FALSE(WaitUntilOpen(slice, kShortExpiryTime));
     sim_.cluster().StartNode(kShardA);
     EXPECT_TRUE(WaitUntilOpen(slice, 1s));
   }
 
-  LeaseScenario sim_{MakeOptions()};
+  LeaseScenario sim_{MakeLongLeaseOptions()};
 };
 
 TEST_F(LostSliceTest, ReopeningWaitsForTheLeases) {

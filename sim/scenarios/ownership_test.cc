@@ -153,7 +153,6 @@ TEST(OwnershipTest, ReusedTupleKeepsTheEndpointThatAReplacedBuddyMayTranslateItT
     FlowSpec spec = sim.MakeFlowSpec();
     spec.inside_port = 40'000;
     const Flow& first_flow = sim.ConnectFlow(spec);
-    ASSERT_TRUE(sim.administrator().DrainShard(kShardA).ok());  // A new session would move.
     sim.CutLinks({kShardB}, {kAllShards, kAllRouters, kStore});
     ASSERT_TRUE(sim.WaitForRole(kShardD, Role::kBuddy));
     sim.RunFor(delay_before_close);

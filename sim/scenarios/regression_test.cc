@@ -32,7 +32,7 @@ TEST(RegressionTest, ReusedTupleWaitsForAReplicaThatSawThePreviousConnectionClos
 }
 
 // Router 0 still routes to the deposed owner, whose session is that of the first connection.
-void ExpectDeposedOwnerAgreesOnReusedTuple(Duration delay_before_reuse) {
+void ExpectDeposedOwnerToRefuseReusedTuple(Duration delay_before_reuse) {
   Options options;
   options.shard.slice.nat.timeouts.tcp_closed = 1s;
   OwnershipScenario sim(options);
@@ -47,28 +47,29 @@ void ExpectDeposedOwnerAgreesOnReusedTuple(Duration delay_before_reuse) {
   sim.RunFor(delay_before_reuse);
   const Flow& second_flow = sim.ConnectFlow(spec);
   ASSERT_TRUE(second_flow.is_established);
+  EXPECT_NE(second_flow.public_endpoint->address, first_flow.public_endpoint.value().address);
 
   sim.network().RemoveRule(edge_cut);
   sim.CutLinks({Node::Router(1)}, {kAllHosts});
   sim.RunFor(2s);
-  EXPECT_TRUE(sim.ProbeFlow(second_flow, Side::kVm));
+  EXPECT_FALSE(sim.ProbeFlow(second_flow, Side::kVm));
   sim.network().RemoveAllRules();
   sim.RunFor(options.shard.replication.confirmation_timeout);
   ASSERT_TRUE(sim.AuditFlow(second_flow));
 
-  // After the lease, the tuple's next connection leaves the draining shard.
+  // After the lease too, the tuple's next connection avoids the draining shard.
   sim.traffic().CloseFlow(second_flow, Side::kServer);
   sim.RunFor(100ms);
   const Flow& third_flow = sim.ConnectFlow(spec);
   EXPECT_NE(third_flow.public_endpoint.value().address, first_flow.public_endpoint->address);
 }
 
-TEST(RegressionTest, ReusedTupleKeepsItsEndpointDuringTheDeposedOwnersLease) {
-  ExpectDeposedOwnerAgreesOnReusedTuple(/*delay_before_reuse=*/100ms);
+TEST(RegressionTest, ReusedTupleLeavesADrainingShardDuringTheDeposedOwnersLease) {
+  ExpectDeposedOwnerToRefuseReusedTuple(/*delay_before_reuse=*/100ms);
 }
 
-TEST(RegressionTest, ClosedSessionOutlivesTheDeposedOwnersLease) {
-  ExpectDeposedOwnerAgreesOnReusedTuple(/*delay_before_reuse=*/3s);
+TEST(RegressionTest, TupleThatIsReusedAfterItsCloseNoticeLeavesADrainingShardToo) {
+  ExpectDeposedOwnerToRefuseReusedTuple(/*delay_before_reuse=*/3s);
 }
 
 void ExpectSessionSurvivesReplayedClose(Duration delay_before_crash) {

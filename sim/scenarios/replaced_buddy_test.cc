@@ -30,8 +30,6 @@ TEST(ReplacedBuddyTest, ReusedTupleKeepsTheEndpointThatASilentBuddyMayTranslate)
   spec.inside_port = 40'000;
   RawFlow flow(sim, spec);
   sim.RunFor(12s);
-  ASSERT_TRUE(sim.administrator().DrainShard(kShardA).ok());  // A new session would be elsewhere.
-  sim.RunFor(1s);
 
   sim.CutLinks({kShardB}, {kAllShards, kStore});
   flow.ExchangePacket(Side::kServer, {.tcp_flags = kRst | kAck, .sequence = 1, .ack = 1});
@@ -78,8 +76,6 @@ TEST(ReplacedBuddyTest, ReusedTupleKeepsItsEndpointIfTheOwnerCrashesAtTheReplace
     spec.inside_port = 40'000;
     RawFlow flow(sim, spec);
     sim.RunFor(12s);
-    ASSERT_TRUE(sim.administrator().DrainShard(kShardA).ok());
-    sim.RunFor(1s);
 
     const Network::RuleId proposal = sim.HoldStoreWrites(kShardA);
     sim.CutLinks({kShardB}, {kAllShards, kStore});

@@ -30,8 +30,8 @@ absl::StatusOr<slice::SessionFilter> ParseSessionFilter(const Call& call) {
 
 absl::StatusOr<Reply> HandleDeleteSessions(const Call& call) {
   ASSIGN_OR_RETURN(const slice::SessionFilter filter, ParseSessionFilter(call));
-  ASSIGN_OR_RETURN(const uint64_t count, DeleteSessions(call.backend.GetClient(), filter));
-  return Reply{{{"deleted_count", count}}};
+  ASSIGN_OR_RETURN(const auto deletion, DeleteSessions(call.backend.GetClient(), filter));
+  return Reply{ToJson(deletion)};
 }
 
 absl::StatusOr<Reply> HandleListHistory(const Call& call) {
@@ -138,7 +138,11 @@ std::vector<Route> ListSessionRoutes() {
   static const Schema kHistoryPage = MakePageSchema("sessions", kEndedSession);
   static const Schema kDeletion = {
       "SessionDeletion",
-      {{"deleted_count", Type::kInteger, "The sessions that this call has ended."}}};
+      {{"deleted_count", Type::kInteger, "The sessions that this call has ended."},
+       {"unconfirmed_count", Type::kInteger,
+        "The matching sessions that an unreachable former replica may still translate, until its "
+        "lease ends or is returned. Absent if there are none.",
+        kOptional}}};
   const Field inside_address = {"inside_address", Type::kString, "Only from this address.",
                                 kOptional};
   const Field remote_address = {"remote_address", Type::kString, "Only to this address.",

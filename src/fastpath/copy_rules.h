@@ -22,12 +22,23 @@ constexpr bool CanTranslateSegmentCopy(uint8_t tcp_flags) {
   return (tcp_flags & (packet::tcp::kSyn | packet::tcp::kAck)) != packet::tcp::kSyn;
 }
 
-// The number that a session gets from the packet that opens it. The host's mark on an answered
-// datagram then refers to an earlier session, which a number records.
-constexpr tunnel::ConnectionNumber GetSessionNumber(const tunnel::PacketMarks& marks) {
-  return marks.is_answered && !marks.connection_number.IsSet()
-             ? tunnel::ConnectionNumber::Make(/*move_counter=*/0, /*counter=*/1)
-             : marks.connection_number;
+// The number that a session gets from a packet that can open it, if it has had `previous`. A flow
+// without numbers keeps its tag there, and whether an answered datagram has opened the session. The
+// host's mark then refers to an earlier session.
+constexpr tunnel::ConnectionNumber GetSessionNumber(const tunnel::PacketMarks& marks,
+                                                    tunnel::ConnectionNumber previous = {}) {
+  if (marks.connection_number.IsSet()) {
+    return marks.connection_number > previous ? marks.connection_number : previous;
+  }
+  if (marks.is_answered && previous.counter_high == 0) previous.counter_high = 1;
+  if (marks.flow_tag != tunnel::kUnknownFlowTag && marks.flow_tag != previous.counter_low) {
+    ++previous.move_counter;  // Tags have no order, but a session's number only rises.
+    previous.counter_low = marks.flow_tag;
+  }
+  return previous;
+}
+constexpr bool MayFollowReply(tunnel::ConnectionNumber session_number) {
+  return session_number.counter_high != 0;
 }
 
 // A UDP packet or ping from a VM.
@@ -39,7 +50,7 @@ struct DatagramOrigin {
 // What this replica knows about the session of that packet.
 struct SessionStart {
   uint64_t commit_time_ns = nat::kUnknownCommitTime;  // When it learned of the commit.
-  bool has_number = false;                            // See GetSessionNumber().
+  bool may_follow_reply = false;                      // See GetSessionNumber().
 };
 
 // Covers a copy's time on the network, and the drift of the clocks that measured its age.
@@ -52,7 +63,7 @@ constexpr uint64_t GetCopyCommitMarginNs(uint64_t max_packet_age_ns) {
 // session proves that it is older, without any clock.
 constexpr bool CanTranslateDatagramCopy(DatagramOrigin datagram, SessionStart session,
                                         uint64_t max_packet_age_ns) {
-  if (datagram.is_answered && !session.has_number) return true;
+  if (datagram.is_answered && !session.may_follow_reply) return true;
   return session.commit_time_ns < datagram.origin_time_ns &&
          datagram.origin_time_ns - session.commit_time_ns >=
              GetCopyCommitMarginNs(max_packet_age_ns);

@@ -111,7 +111,8 @@ class Translator {
       const bool is_new_flow = header.GetMarks().is_previous_closed && !verdict_.hop.IsCopy();
       return is_new_flow ? TakeCredit(tenant) : PassToWorker(tenant);
     }
-    if (!TryTranslate<Direction::kOutbound>(ip_header, end)) return PassToWorker(tenant);
+    if (HasOtherFlowTag(header) || !TryTranslate<Direction::kOutbound>(ip_header, end))
+      return PassToWorker(tenant);
     if ((Load16(ip_header + packet::ipv4::kFragmentFieldOffset) & packet::ipv4::kDontFragment) ==
         0) {
       packet::ReplaceIpId(ip_header,
@@ -169,7 +170,7 @@ class Translator {
     return match_.session != nullptr &&
            !CanTranslateDatagramCopy({now_ns_ - age_ns, header.GetMarks().is_answered},
                                      {tables_.GetCommitTimeNs(slice_id_, *match_.session),
-                                      match_.connection_number.IsSet()},
+                                      MayFollowReply(match_.connection_number)},
                                      shard_.settings.max_packet_age_ns);
   }
 
@@ -177,6 +178,12 @@ class Translator {
   bool HasOtherNumber(const tunnel::AttachedHeader& header) const {
     const tunnel::ConnectionNumber number = header.GetConnectionNumber();
     return number.IsSet() && match_.session != nullptr && number != match_.connection_number;
+  }
+
+  // This replica may be deposed, and the packet's flow may have another endpoint.
+  bool HasOtherFlowTag(const tunnel::AttachedHeader& header) const {
+    return !header.GetConnectionNumber().IsSet() &&
+           header.GetFlowTag() != match_.connection_number.counter_low;
   }
 
   // A datagram that misses the table may instead belong to a session that only the worker can find.

@@ -340,16 +340,16 @@ TEST_F(TranslatorTest, SynAckIsTranslatedIfItsMssCanBeClamped) {
   EXPECT_TRUE(packet::HasValidChecksums(GetPacket<tunnel::HopHeader>()));
 }
 
-TEST_F(TranslatorTest, WorkerGetsADatagramWhoseNumberIsNotTheSessions) {
+TEST_F(TranslatorTest, WorkerGetsADatagramWhoseNumberOrTagIsNotTheSessions) {
   using tunnel::ConnectionNumber;
   const TestFlow flow(2, Protocol::kUdp);
   const nat::SessionId index = *worker_.AddSession(flow);
   const uint32_t move_counter = flow.attachment.move_counter;
   worker_.sessions.SetConnectionNumber(index, ConnectionNumber::Make(move_counter - 1, 5));
-  const auto send_query = [&](ConnectionNumber number) {
+  const auto send_query = [&](ConnectionNumber number, tunnel::FlowTag tag = 0) {
     tunnel::AttachedHeader header{.hop = {.slice = flow.binding.slice},
                                   .attachment = flow.attachment};
-    header.SetMarks({.connection_number = number});
+    header.SetMarks({.connection_number = number, .flow_tag = tag});
     Buffer datagram;
     tunnel::AppendAttachedDatagram(tunnel::Type::kOutbound, header, flow.GetLocation().key,
                                    flow.BuildOutboundPacket(), datagram);
@@ -359,7 +359,9 @@ TEST_F(TranslatorTest, WorkerGetsADatagramWhoseNumberIsNotTheSessions) {
   worker_.sessions.SetConnectionNumber(index, ConnectionNumber::Make(move_counter, 5));
   EXPECT_EQ(send_query(ConnectionNumber::Make(move_counter, 5)), Counter::kOutboundTranslated);
   EXPECT_EQ(send_query(ConnectionNumber::Make(move_counter, 6)), Counter::kPassedToWorker);
-  EXPECT_EQ(send_query({}), Counter::kOutboundTranslated);
+  EXPECT_EQ(send_query({}, 5), Counter::kOutboundTranslated);
+  EXPECT_EQ(send_query({}, 6), Counter::kPassedToWorker);
+  EXPECT_EQ(send_query({}, tunnel::kUnknownFlowTag), Counter::kPassedToWorker);
 }
 
 TEST_F(TranslatorTest, LastPacketTimeIsNeverEarly) {

@@ -105,7 +105,8 @@ TEST_F(CloseRuleTest, NumbersEachConnectionAndSaysWhetherThePreviousOneHasClosed
   EXPECT_EQ(SendFromVm(tcp::kSyn, 99, 0), first);
   SendToVm(kSynAck, 499, 100);
   EXPECT_EQ(SendFromVm(tcp::kSyn, 99, 0), first);  // It has crossed the SYN-ACK.
-  EXPECT_EQ(SendFromVm(tcp::kAck, 100, 500), tunnel::PacketMarks());
+  EXPECT_EQ(SendFromVm(tcp::kAck, 100, 500),
+            tunnel::PacketMarks{.flow_tag = first.connection_number.counter_low});
   CloseSimultaneously();
 
   const tunnel::PacketMarks second = SendFromVm(tcp::kSyn, 99, 0);

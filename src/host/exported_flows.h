@@ -5,17 +5,20 @@
 #include <utility>
 #include <vector>
 
+#include "tunnel/packet_marks.h"
+
 namespace shardnat::host {
 
-// A format version and the protocol, the ConnectionNumber, and the memory of a TcpConnection or
-// DnsExchange.
-using SerializedFlow = std::array<uint32_t, 16>;
+// A format version and the protocol, the ConnectionNumber, the FlowTag, and the memory of a
+// TcpConnection or DnsExchange.
+using SerializedFlow = std::array<uint32_t, 17>;
 // With its Tuple.
 using ExportedConnection = std::pair<uint64_t, SerializedFlow>;
+using TaggedTuple = std::pair<uint64_t, tunnel::FlowTag>;
 
 // What a host agent passes to the next one when a VM moves. Part of the admin API.
 struct ExportedFlows {
-  std::vector<uint64_t> admitted_tuples;  // Of UDP and ping flows that have no other state.
+  std::vector<TaggedTuple> admitted_tuples;  // Of UDP and ping flows that have no other state.
   std::vector<ExportedConnection> connections;
 };
 

@@ -6,8 +6,8 @@ namespace shardnat::host {
 namespace {
 
 // Increment it with every change of TcpConnection or DnsExchange. Other versions are not imported.
-constexpr uint32_t kSerializedFlowVersion = 9;
-constexpr size_t kStateIndex = 4;
+constexpr uint32_t kSerializedFlowVersion = 10;
+constexpr size_t kStateIndex = 5;
 static_assert(sizeof(DnsExchange) <= sizeof(TcpConnection) &&
               sizeof(TcpConnection) <= sizeof(SerializedFlow) - kStateIndex * sizeof(uint32_t));
 
@@ -23,7 +23,7 @@ constexpr uint32_t MakeFormatWord(packet::Protocol protocol) {
 
 SerializedFlow SerializeFlow(const FlowEntry& entry) {
   SerializedFlow words{MakeFormatWord(entry.id.protocol), entry.number.move_counter,
-                       entry.number.counter_high, entry.number.counter_low};
+                       entry.number.counter_high, entry.number.counter_low, entry.flow_tag};
   auto* state = reinterpret_cast<uint8_t*>(&words[kStateIndex]);
   entry.id.IsTcp() ? StoreUnaligned(state, entry.tcp) : StoreUnaligned(state, entry.dns);
   return words;
@@ -36,7 +36,7 @@ ExportedFlows ExportFlows(const FlowStore& flows, AttachmentKey attachment, bool
   flows.VisitEntries([&](const FlowEntry& entry) {
     if (entry.id.attachment != attachment) return;
     if (!entry.id.IsTcp() && !entry.dns.IsTracking()) {
-      exported.admitted_tuples.push_back(ToNumber(entry.id.tuple));
+      exported.admitted_tuples.emplace_back(ToNumber(entry.id.tuple), entry.flow_tag);
     } else if (has_ended) {
       exported.connections.emplace_back(ToNumber(entry.id.tuple), SerializeFlow(entry));
     }
@@ -57,13 +57,14 @@ void FlowImporter::RecordPacketWithoutEntry(const FlowPacket& packet, packet::Di
 }
 
 void FlowImporter::ImportFlows(Time now, AttachmentKey attachment, const ExportedFlows& exported) {
-  for (const uint64_t number : exported.admitted_tuples) {
+  for (const auto& [number, tag] : exported.admitted_tuples) {
     const Tuple tuple{number};
     const FlowId id{attachment, tuple,
                     GetRemote(tuple).port == 0 ? packet::Protocol::kIcmp : packet::Protocol::kUdp};
     FlowEntry entry = MakeFlowEntry(id, {.now = ToCoarseTime(now)});
     entry.dns.GiveUp();
-    flows_.InsertEntry(entry);
+    entry.flow_tag = tag;
+    if (!flows_.InsertEntry(entry)) flows_.SetFlowTag(id, tag);
   }
   const auto import = imports_.find(attachment);
   if (import == imports_.end()) return;
@@ -82,6 +83,7 @@ void FlowImporter::ImportConnection(Time now, AttachmentKey attachment, const Im
   const PacketTime time{.now = ToCoarseTime(now)};
   FlowEntry entry = MakeFlowEntry(id, time);
   entry.number = {words[1], words[2], words[3]};
+  entry.flow_tag = words[4];
   const auto* state = reinterpret_cast<const uint8_t*>(&words[kStateIndex]);
   if (is_tcp) {
     entry.tcp = LoadUnaligned<TcpConnection>(state);
@@ -102,6 +104,7 @@ void FlowImporter::ImportConnection(Time now, AttachmentKey attachment, const Im
     std::optional<FlowSnapshot> existing = flows_.FindEntry(id);
     if (!existing) return;
     existing->tcp.MergeEarlierState(entry.tcp);
+    if (existing->flow_tag == tunnel::kUnknownFlowTag) existing->flow_tag = entry.flow_tag;
     if (flows_.ReplaceEntry(*existing)) return;
   }
 }

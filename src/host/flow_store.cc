@@ -83,6 +83,10 @@ void FlowStore::SetRedirect(const FlowId& id, SliceId slice) {
       {.packet = {id}, .entry = {.redirect = slice}, .kind = FlowCommand::Kind::kSetRedirect});
 }
 
+void FlowStore::SetFlowTag(const FlowId& id, tunnel::FlowTag tag) {
+  RunCommand({.packet = {id}, .entry = {.flow_tag = tag}, .kind = FlowCommand::Kind::kSetFlowTag});
+}
+
 void FlowStore::EraseRedirects(absl::FunctionRef<bool(SliceId)> should_erase) {
   if (header().redirect_count == 0) return;
   VisitEntries([&](const FlowEntry& entry) {

@@ -48,6 +48,7 @@ class FlowStore {
   bool EraseEntry(const FlowSnapshot& snapshot);
   // Does nothing for a flow without an entry. tunnel::kAnySlice removes the redirect.
   void SetRedirect(const FlowId& id, SliceId slice);
+  void SetFlowTag(const FlowId& id, tunnel::FlowTag tag);  // Likewise.
   void EraseRedirects(absl::FunctionRef<bool(SliceId)> should_erase);
 
   // A packet sets it to FlowCheckTimes::kAtOnce if it may have advanced the entry's deadline.

@@ -275,6 +275,7 @@ void HostAgent::HandleRedirect(const AttachedVm& vm, const tunnel::Redirect& red
                             redirect.is_home_group != 0 ? redirect.slice : tunnel::kAnySlice);
   const VmSettings& settings = tables_.GetEntry<VmEntry>(vm.slot)->settings.Get();
   flows_.SetRedirect(id, GetRedirect(host_, settings, redirect.remote_address, redirect.slice));
+  if (redirect.flow_tag != tunnel::kUnknownFlowTag) flows_.SetFlowTag(id, redirect.flow_tag);
 }
 
 void HostAgent::HandleMessage(Time now, const AttachedVm& vm, const AttachedHeader& header,

@@ -108,7 +108,7 @@ void SlowPath::SendSegmentFromVm(Time now, const AttachedVm& vm, const FlowEntry
   packet::ResponseBuffer buffer;
   forwarder_.SendPacket(
       now, /*age=*/0s, vm.slot, SelectSlice(vm, entry.id, entry.redirect),
-      HashFlow(tables_.host(), entry.id), {},
+      HashFlow(tables_.host(), entry.id), {.flow_tag = entry.flow_tag},
       packet::BuildTcpSegment({vm.token.inside_address, GetInsidePort(entry.id.tuple)},
                               GetRemote(entry.id.tuple), segment.flags, segment.sequence,
                               segment.ack, segment.window, buffer));

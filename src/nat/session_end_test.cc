@@ -93,10 +93,10 @@ TEST_F(SessionEndTest, RevivedSessionCountsAgainAndOutlivesTheLease) {
   owner_->logger().EndSession(now_, *FindSession());
   RunFor(1s);
   owner_->logger().ReviveSession(now_, *FindSession(), kNumber);
-  EXPECT_FALSE(FindSession()->HasCommittedNumber({}));
+  EXPECT_FALSE(FindSession()->HasCommittedFlow({kNumber}));
   RunFor(2 * kLeaseDuration);
   EXPECT_EQ(GetUsage(*buddy_), (TenantUsage{.bound_count = 1}));
-  EXPECT_TRUE(FindSession()->HasCommittedNumber(kNumber));
+  EXPECT_TRUE(FindSession()->HasCommittedFlow({kNumber}));
 }
 
 TEST_F(SessionEndTest, RevokedDeleteOfADetachedVmsSessionIsRepeatedAfterTheLease) {
@@ -122,12 +122,12 @@ TEST_F(SessionEndTest, NumberIsUsableOnlyOnceItsOwnRecordIsCommitted) {
   owner_->logger().RaiseConnectionNumber(now_, *FindSession(), next_number);
   owner_->SendRecords(now_, *buddy_);
   owner_->logger().HandleCommit(now_, first_index);
-  EXPECT_FALSE(FindSession()->HasCommittedNumber(next_number));
-  EXPECT_FALSE(buddy_->table().FindByFlow(flow_)->HasCommittedNumber(next_number));
+  EXPECT_FALSE(FindSession()->HasCommittedFlow({next_number}));
+  EXPECT_FALSE(buddy_->table().FindByFlow(flow_)->HasCommittedFlow({next_number}));
   RunFor(2 * kTickDuration);
   CrashOwner();
-  EXPECT_TRUE(buddy_->table().FindByFlow(flow_)->HasCommittedNumber(next_number));
-  EXPECT_FALSE(FindSession()->HasCommittedNumber(tunnel::ConnectionNumber::Make(8, 2)));
+  EXPECT_TRUE(buddy_->table().FindByFlow(flow_)->HasCommittedFlow({next_number}));
+  EXPECT_FALSE(FindSession()->HasCommittedFlow({tunnel::ConnectionNumber::Make(8, 2)}));
 }
 
 }  // namespace

@@ -83,7 +83,8 @@ struct alignas(32) Session : SessionHeader {
   // Of the fast path's last translation, or 0. A CPU that was translating a packet of the entry's
   // previous session can still write it, which extends no lifetime: that time is in the past.
   tunnel::CoarseTime last_packet_time = 0;
-  // The highest of the flow's packets. Change it only with SessionPool::SetConnectionNumber().
+  // The highest of the flow's packets, or see fastpath::GetSessionNumber(). Change it only with
+  // SessionPool::SetConnectionNumber().
   tunnel::ConnectionNumber connection_number;
 
   VmId vm{};
@@ -97,7 +98,7 @@ struct alignas(32) Session : SessionHeader {
   // So the session keeps its port, and the flow's next admission revives it. Change it only with
   // SessionPool::SetEnded().
   bool has_ended : 1 = false;
-  // A takeover may still lose `connection_number`, so a packet that can open a session must wait.
+  // A takeover may still lose `connection_number`, so outbound packets must wait.
   bool is_number_uncommitted : 1 = false;
   uint8_t query_count : 5 = 0;  // Since `contact_tick`. See ReachabilityChecks.
   // `mode` is `requested_mode` unless the remote address is blocked.
@@ -120,9 +121,13 @@ struct alignas(32) Session : SessionHeader {
   bool IsPastTimeout() const {
     return idle_state == IdleState::kOverdue || idle_state == IdleState::kDormant;
   }
-  // For a packet that can open a session. Otherwise a late notice could end its connection.
-  bool HasCommittedNumber(tunnel::ConnectionNumber number) const {
-    return !is_number_uncommitted && number <= connection_number;
+  tunnel::FlowTag GetFlowTag() const { return connection_number.counter_low; }
+  // Whether an outbound packet with `marks` needs no commit. Otherwise a late notice could end its
+  // connection, or this replica may be deposed and the packet's flow may have another endpoint.
+  bool HasCommittedFlow(const tunnel::PacketMarks& marks) const {
+    return !is_number_uncommitted &&
+           (marks.connection_number.IsSet() ? marks.connection_number <= connection_number
+                                            : marks.flow_tag == GetFlowTag());
   }
 
   // For any CPU. The copy is valid only if IsUnchangedSince() then accepts it.

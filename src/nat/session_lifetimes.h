@@ -73,14 +73,14 @@ class SessionLifetimes {
   Tick GetPortReleaseTick(const Session& session) const;
   // Until then a flow that only a former replica has served may be live. For an expired `session`.
   Tick GetDormancyEndTick(const Session& session) const;
-  // Whether a lease that is longer than the confirmation timeout may cover `session` at `now`.
-  bool IsHeldByLongLease(Tick now, const Session& session) const {
-    return lease_tick_count_ > confirmation_tick_count_ && MayBeHeld(session) &&
-           now < std::min(stale_lease_end_tick_, GetPortReleaseTick(session));
-  }
   // For a timer that is set at `now` and waits for one of those two.
   Tick GetNextCheckTick(Tick now, Tick release_tick) const {
     return std::min(release_tick, now + 1 + confirmation_tick_count_);
+  }
+  // Whether a former replica may have a lease at `now`, and whether that may cover `session`.
+  bool HasStaleLease(Tick now) const { return now < stale_lease_end_tick_; }
+  bool IsHeldByStaleLease(Tick now, const Session& session) const {
+    return HasStaleLease(now) && MayBeHeld(session) && now < GetPortReleaseTick(session);
   }
   // These two are for replicas that were lost by `loss_tick`: the end of their leases, and their
   // last possible packet. The second is 0 if that is within the confirmation timeout.

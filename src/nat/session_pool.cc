@@ -130,8 +130,8 @@ void SessionPool::AdjustOverflowCounts(const IndexKey& key, uint32_t probe_count
 
 void SessionPool::SetConnectionNumber(Session& session, tunnel::ConnectionNumber number) {
   if (session.connection_number == number) return;
-  // The fast path reads the number before the mode. It translates no SYN in any mode.
-  if (session.protocol != packet::Protocol::kTcp) SetMode(session, SessionMode::kPassToWorker);
+  // The fast path reads the number before the mode.
+  SetMode(session, SessionMode::kPassToWorker);
   ChangeEntry(session, [&] {
     // In this order, a rising number is never below the old one.
     tunnel::StoreShared(session.connection_number.move_counter, number.move_counter);

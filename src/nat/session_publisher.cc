@@ -17,7 +17,7 @@ uint64_t ToUnsignedNanoseconds(Time time) {
 bool NeedsWorker(const Session& session) {
   return !session.CanTranslate() || session.is_expiring ||
          session.idle_state != IdleState::kCurrent || ReachabilityChecks::HasMissedQuery(session) ||
-         (session.is_number_uncommitted && session.protocol != packet::Protocol::kTcp);
+         session.is_number_uncommitted;
 }
 
 }  // namespace

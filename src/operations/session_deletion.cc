@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <atomic>
+#include <mutex>
 
 #include "base/status.h"
 #include "operations/sessions.h"
@@ -16,13 +16,14 @@ constexpr Duration kDeletionRetryTimeout = 5s;
 constexpr Duration kDeletionRetryInterval = 100ms;
 
 absl::Status DeleteSliceSessions(OperatorClient& client, const store::SliceRecord& slice,
-                                 const slice::SessionFilter& filter, std::atomic<uint64_t>& count) {
+                                 const slice::SessionFilter& filter, SessionDeletion& deletion) {
   admin::Request request{"/v1/sessions/delete", MakeSessionQuery(filter)};
   request.body.update({{"slice", slice.id}, {"epoch", slice.epoch}, {"cursor", 0}});
   while (!request.body["cursor"].is_null()) {
     ASSIGN_OR_RETURN(const nlohmann::json reply,
                      client.CallNode(ToString(slice.owner.shard), request));
-    count += reply.value("deleted_count", uint64_t{0});
+    deletion.deleted_count += reply.value("deleted_count", uint64_t{0});
+    deletion.unconfirmed_count += reply.value("unconfirmed_count", uint64_t{0});
     request.body["cursor"] = reply.value("next_cursor", nlohmann::json());
   }
   return absl::OkStatus();
@@ -30,9 +31,15 @@ absl::Status DeleteSliceSessions(OperatorClient& client, const store::SliceRecor
 
 }  // namespace
 
-absl::StatusOr<uint64_t> DeleteSessions(OperatorClient& client,
-                                        const slice::SessionFilter& filter) {
-  std::atomic<uint64_t> count = 0;
+nlohmann::json ToJson(const SessionDeletion& deletion) {
+  nlohmann::json result{{"deleted_count", deletion.deleted_count}};
+  if (deletion.unconfirmed_count != 0) result["unconfirmed_count"] = deletion.unconfirmed_count;
+  return result;
+}
+
+absl::StatusOr<SessionDeletion> DeleteSessions(OperatorClient& client,
+                                               const slice::SessionFilter& filter) {
+  SessionDeletion total;
   std::mutex mutex;
   std::set<SliceId> finished_slices;
   const auto delete_in_other_slices = [&]() -> absl::Status {
@@ -46,19 +53,23 @@ absl::StatusOr<uint64_t> DeleteSessions(OperatorClient& client,
       absl::Status status;
       for (const store::SliceRecord& slice :
            std::next(slices_by_owner.begin(), static_cast<int>(index))->second) {
-        const absl::Status result = DeleteSliceSessions(client, slice, filter, count);
+        SessionDeletion deletion;
+        const absl::Status result = DeleteSliceSessions(client, slice, filter, deletion);
         status.Update(result);
         const std::lock_guard lock(mutex);
-        if (result.ok()) finished_slices.insert(slice.id);
+        total.deleted_count += deletion.deleted_count;
+        if (!result.ok()) continue;  // The next attempt counts the ended sessions again.
+        total.unconfirmed_count += deletion.unconfirmed_count;
+        finished_slices.insert(slice.id);
       }
       return status;
     });
   };
   const absl::Status status = os::RetryWhileUnavailable(
       kDeletionRetryTimeout, kDeletionRetryInterval, delete_in_other_slices);
-  if (status.ok()) return count.load();
+  if (status.ok()) return total;
   return MakeError(absl::StatusCode::kUnavailable,
-                   "{} sessions were deleted, but more may be left: {}", count.load(),
+                   "{} sessions were deleted, but more may be left: {}", total.deleted_count,
                    std::string(status.message()));
 }
 

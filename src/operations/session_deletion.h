@@ -5,8 +5,17 @@
 
 namespace shardnat::operations {
 
-// Ends the sessions that match `filter`, and returns their number once both replicas of each slice
+struct SessionDeletion {
+  uint64_t deleted_count = 0;
+  uint64_t unconfirmed_count = 0;  // See slice::DeletionStep.
+};
+
+// It has `unconfirmed_count` only if that is not 0.
+nlohmann::json ToJson(const SessionDeletion& deletion);
+
+// Ends the sessions that match `filter`, and returns once both replicas of each slice
 // know it. Waits for a takeover that is in progress. After kUnavailable, some may be left.
-absl::StatusOr<uint64_t> DeleteSessions(OperatorClient& client, const slice::SessionFilter& filter);
+absl::StatusOr<SessionDeletion> DeleteSessions(OperatorClient& client,
+                                               const slice::SessionFilter& filter);
 
 }  // namespace shardnat::operations

@@ -46,7 +46,7 @@ class PacketMarksTest : public testing::Test {
 
 TEST_F(PacketMarksTest, MarksReachTheFirstSliceAndTheNext) {
   for (const PacketMarks& marks : {PacketMarks(), numbered_, PacketMarks{.is_first_data = true},
-                                   PacketMarks{.is_answered = true}}) {
+                                   PacketMarks{.is_answered = true, .flow_tag = 0x8765'4321}}) {
     tunnel::AttachedHeader header{.hop = {.slice = SliceId{0}}, .attachment = flow_.attachment};
     header.SetMarks(marks);
     Buffer datagram;
@@ -64,7 +64,7 @@ TEST_F(PacketMarksTest, OnlyTheStartOfALargePacketIsFirstData) {
   const fastpath::TestFlow flow(0, packet::Protocol::kTcp);
   for (const uint32_t offset : {0, 3, 4, 1000}) {
     tunnel::AttachedHeader header{.hop = {.slice = SliceId{0}}, .attachment = flow.attachment};
-    header.SetMarks({.is_first_data = true});
+    header.SetMarks({.is_first_data = true, .flow_tag = 7});
     header.stamp.SetRange({kFirstSequence, /*size=*/2000});
     Buffer datagram;
     tunnel::AppendAttachedDatagram(
@@ -72,6 +72,8 @@ TEST_F(PacketMarksTest, OnlyTheStartOfALargePacketIsFirstData) {
         flow.BuildOutboundPacket({.sequence = kFirstSequence + offset, .payload = "x"}), datagram);
     worker_.ReceiveDatagram(datagram);
     EXPECT_EQ(worker_.slice_inputs.at(0).GetView().header.marks.is_first_data, offset <= 3);
+    EXPECT_EQ(worker_.slice_inputs.at(0).GetView().header.marks.flow_tag, 7);
+    EXPECT_EQ(worker_.slice_inputs.at(0).GetView().header.map_version, 0);
   }
 }
 
@@ -80,6 +82,9 @@ TEST_F(PacketMarksTest, LookupOfAFullPacketIsFragmentedOnlyIfItsHeaderIsLong) {
   SliceInput input{.header = {.vm = flow_.attachment.vm, .slice = SliceId{0}}, .bytes = bytes};
   std::ranges::fill(input.header.route, SliceId{1});
   input.header.route_length = 4;
+  EXPECT_EQ(RelayLookup(input).size(), 1);
+  input.header.route_length = 2;
+  input.header.marks.flow_tag = 7;
   EXPECT_EQ(RelayLookup(input).size(), 1);
 
   input.header.route_length = tunnel::kMaxRouteLength;

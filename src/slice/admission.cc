@@ -111,9 +111,10 @@ void Admission::CreateSession(Time now, const TransitPacket& packet) {
   }
   const bool must_refer = table_.MustRefer(packet.header.tenant);
   if (nat::Session* ended_session = sessions_.FindByFlow(packet.GetFlow())) {
-    if (!MayReuseAddress(now, *ended_session))
-      return ReplaceEndedSession(now, packet, *ended_session);
-    logger_.ReviveSession(now, *ended_session, fastpath::GetSessionNumber(packet.header.marks));
+    if (!MayReuseAddress(*ended_session)) return ReplaceEndedSession(now, packet, *ended_session);
+    logger_.ReviveSession(
+        now, *ended_session,
+        fastpath::GetSessionNumber(packet.header.marks, ended_session->connection_number));
     queues_.PushPacket(now, {WaitCause::kNumberCommit}, packet, log_.AppendBarrier());
     return quotas_.RecordNewSession(now, ended_session->tenant);
   }
@@ -133,10 +134,10 @@ void Admission::CreateSession(Time now, const TransitPacket& packet) {
   context_.activity.Add(Activity::kSessionCreated);
 }
 
-bool Admission::MayReuseAddress(Time now, const nat::Session& session) const {
-  // A former replica would translate the new connection with the old endpoint, and so reset it.
-  if (sessions_.lifetimes().IsHeldByLongLease(sessions_.clock().ToTick(now), session)) return true;
-  return !table_.MustRefer(session.tenant) &&
+bool Admission::MayReuseAddress(const nat::Session& session) const {
+  const bool is_draining =
+      !context_.IsDedicated() && context_.map && !context_.map->IsHome(context_.id);
+  return !is_draining && !table_.MustRefer(session.tenant) &&
          sessions_.ports().MayUseAddress(session.tenant, session.public_address);
 }
 
@@ -144,8 +145,9 @@ void Admission::DisplaceSession(Time now, nat::Session& session, nat::EndReason 
   const Time release_time =
       sessions_.clock().ToTime(sessions_.lifetimes().GetPortReleaseTick(session));
   if (release_time > now) {
-    closure_.WithholdPort(now, session.GetPublicEndpoint(),
-                          release_time + context_.settings.nat.port_quarantine_same_remote, log_);
+    closure_.WithholdDisplacedPort(now, session.GetPublicEndpoint(),
+                                   release_time + context_.settings.nat.port_quarantine_same_remote,
+                                   log_);
   }
   logger_.Delete(session, reason);
 }

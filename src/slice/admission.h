@@ -39,7 +39,7 @@ class Admission : private quota::QuotaDelegate {
   void AdmitPacket(Time now, const TransitPacket& packet);
   // Whether a new flow of its tenant may get the address of `session`. It must, while a lease on
   // that is long and has not ended.
-  bool MayReuseAddress(Time now, const nat::Session& session) const;
+  bool MayReuseAddress(const nat::Session& session) const;
   // Deletes the live `session` at once, because its flow needs another. Its port is withheld while
   // a former replica may translate it.
   void DisplaceSession(Time now, nat::Session& session, nat::EndReason reason);

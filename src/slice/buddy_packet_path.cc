@@ -14,9 +14,8 @@ bool CanTranslate(const TransitPacket& packet, const nat::Session& session) {
   // The owner may have ended the session because no SYN of it has left, in a record that is late.
   if (packet.IsOutbound() && packet.view.IsInitialSyn()) return false;
   // An outbound error can be a message of the host agent.
-  if ((kind == PacketKind::kIcmpError && packet.IsOutbound()) ||
-      (packet.CanOpenSession() &&
-       !session.HasCommittedNumber(packet.header.marks.connection_number)) ||
+  if ((packet.IsOutbound() &&
+       (kind == PacketKind::kIcmpError || !session.HasCommittedFlow(packet.header.marks))) ||
       !session.CanTranslate() || session.is_expiring ||
       nat::NeedsRenewalFor(session, packet.view)) {
     return false;

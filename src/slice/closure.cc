@@ -15,13 +15,6 @@ constexpr int kExpiryCandidatesPerCall = 16;
 // A port is withheld 1/4 longer than necessary, so that few of its packets need a log record.
 constexpr int kSlackDivisor = 4;
 
-void AddWithheldPort(Endpoint endpoint, Duration remaining, proto::ClosureRecord& record) {
-  proto::ClosureRecord::WithheldPort& port = *record.add_withheld_ports();
-  port.set_address(endpoint.address.value);
-  port.set_port(endpoint.port);
-  port.set_remaining_ms(std::chrono::ceil<milliseconds>(remaining).count());
-}
-
 // Bounded, so that no value in a record overflows a time.
 Duration DecodeDuration(uint64_t duration_ms) {
   return milliseconds(std::min<uint64_t>(duration_ms, 4 * nat::kMaxTimeout / 1ms));
@@ -37,10 +30,9 @@ class Closure::Reader : public replication::SnapshotReader {
 
   size_t ReadChunk(Time now, MutableBytes chunk) override {
     proto::ClosureRecord record = closure_.DescribeState(now);
-    is_finished_ = ScanMap(closure_.release_times_, cursor_, kMaxPortsPerChunk,
-                           [&](Endpoint endpoint, Time release_time) {
-                             if (release_time > now)
-                               AddWithheldPort(endpoint, release_time - now, record);
+    is_finished_ = ScanMap(closure_.withheld_ports_, cursor_, kMaxPortsPerChunk,
+                           [&](Endpoint endpoint, WithheldPort port) {
+                             if (port.release_time > now) AddToRecord(now, endpoint, port, record);
                            });
     return WriteRecord(kClosureRecordType, record, chunk);
   }
@@ -70,15 +62,16 @@ Time Closure::GetEndTime(const nat::SessionTable& sessions) const {
 }
 
 bool Closure::IsWithholdingPorts(Time now, Ipv4Address address) const {
-  return IsClosed() || std::any_of(release_times_.lower_bound({address, 0}),
-                                   release_times_.upper_bound({address, UINT16_MAX}),
-                                   [now](const auto& entry) { return now < entry.second; });
+  return IsClosed() ||
+         std::any_of(withheld_ports_.lower_bound({address, 0}),
+                     withheld_ports_.upper_bound({address, UINT16_MAX}),
+                     [now](const auto& entry) { return now < entry.second.release_time; });
 }
 
 bool Closure::IsWithheld(Time now, Endpoint public_endpoint) const {
-  if (release_times_.empty()) return false;
-  const auto found = release_times_.find(public_endpoint);
-  return found != release_times_.end() && now < found->second;
+  if (withheld_ports_.empty()) return false;
+  const auto found = withheld_ports_.find(public_endpoint);
+  return found != withheld_ports_.end() && now < found->second.release_time;
 }
 
 void Closure::Close(Time now, Epoch reset_epoch, replication::Log& log) {
@@ -90,7 +83,8 @@ void Closure::Close(Time now, Epoch reset_epoch, replication::Log& log) {
 void Closure::RecordUnmatchedPacket(Time now, const packet::PacketView& packet,
                                     replication::Log& log) {
   const Endpoint endpoint = packet.flow_destination;
-  if (!IsClosed() && !IsWithheld(now, endpoint)) return;
+  if (!IsClosed() && (!IsWithheld(now, endpoint) || withheld_ports_.at(endpoint).is_displaced))
+    return;
   // Other packets are scans and backscatter, or answer a packet that the gateway no longer sends.
   const bool is_segment = packet.kind == packet::PacketKind::kTcp &&
                           !packet.HasTcpFlag(packet::tcp::kSyn) &&
@@ -99,24 +93,61 @@ void Closure::RecordUnmatchedPacket(Time now, const packet::PacketView& packet,
   const nat::IdleTimeouts& longest = context_.longest_timeouts;
   const Duration delay = GetReuseDelay(is_segment ? longest.tcp_established : longest.udp);
   if (IsWithheld(now + delay, endpoint)) return;
-  WithholdPort(now, endpoint, now + delay + delay / kSlackDivisor, log);
+  WithholdPort(now, endpoint, {now + delay + delay / kSlackDivisor}, log);
 }
 
-void Closure::WithholdPort(Time now, Endpoint public_endpoint, Time release_time,
-                           replication::Log& log) {
-  release_times_[public_endpoint] = release_time;
+void Closure::WithholdDisplacedPort(Time now, Endpoint public_endpoint, Time release_time,
+                                    replication::Log& log) {
+  WithholdPort(now, public_endpoint, {release_time, /*is_displaced=*/true}, log);
+}
+
+void Closure::ShortenWaitsAfterLeases(Time now, const nat::SessionTable& sessions,
+                                      replication::Log& log) {
+  if (!awaits_leases_ || sessions.lifetimes().HasStaleLease(sessions.clock().ToTick(now))) return;
+  const Duration wait =
+      context_.confirmation_timeout + context_.settings.nat.port_quarantine_same_remote;
+  LimitDisplacedPorts(now + wait);
   proto::ClosureRecord record;
-  AddWithheldPort(public_endpoint, release_time - now, record);
+  record.set_max_displaced_ms(std::chrono::ceil<milliseconds>(wait).count());
   LogRecord(kClosureRecordType, record, log);
 }
 
-void Closure::EraseExpired(Time now) {
-  if (release_times_.empty()) return;
-  auto entry = release_times_.lower_bound(next_expiry_candidate_);
-  for (int count = 0; count < kExpiryCandidatesPerCall && entry != release_times_.end(); ++count) {
-    entry = entry->second <= now ? release_times_.erase(entry) : std::next(entry);
+void Closure::AddToRecord(Time now, Endpoint endpoint, WithheldPort port,
+                          proto::ClosureRecord& record) {
+  proto::ClosureRecord::WithheldPort& entry = *record.add_withheld_ports();
+  entry.set_address(endpoint.address.value);
+  entry.set_port(endpoint.port);
+  entry.set_remaining_ms(std::chrono::ceil<milliseconds>(port.release_time - now).count());
+  entry.set_is_displaced(port.is_displaced);
+}
+
+void Closure::WithholdPort(Time now, Endpoint endpoint, WithheldPort port, replication::Log& log) {
+  SetPort(endpoint, port);
+  proto::ClosureRecord record;
+  AddToRecord(now, endpoint, port, record);
+  LogRecord(kClosureRecordType, record, log);
+}
+
+void Closure::SetPort(Endpoint endpoint, WithheldPort port) {
+  withheld_ports_[endpoint] = port;
+  (port.is_displaced ? awaits_leases_ : has_lost_ports_) = true;
+}
+
+void Closure::LimitDisplacedPorts(Time max_release_time) {
+  awaits_leases_ = false;
+  for (auto& [endpoint, port] : withheld_ports_) {
+    if (port.is_displaced) port.release_time = std::min(port.release_time, max_release_time);
   }
-  next_expiry_candidate_ = entry == release_times_.end() ? Endpoint() : entry->first;
+}
+
+void Closure::EraseExpired(Time now) {
+  if (withheld_ports_.empty()) return;
+  auto entry = withheld_ports_.lower_bound(next_expiry_candidate_);
+  for (int count = 0; count < kExpiryCandidatesPerCall && entry != withheld_ports_.end(); ++count) {
+    entry = entry->second.release_time <= now ? withheld_ports_.erase(entry) : std::next(entry);
+  }
+  next_expiry_candidate_ = entry == withheld_ports_.end() ? Endpoint() : entry->first;
+  if (withheld_ports_.empty()) has_lost_ports_ = awaits_leases_ = false;
 }
 
 proto::ClosureRecord Closure::DescribeState(Time now) const {
@@ -134,9 +165,11 @@ absl::Status Closure::ApplyRecord(Time now, Bytes bytes) {
     start_time_ = now - DecodeDuration(record.age_ms());
   }
   for (const proto::ClosureRecord::WithheldPort& port : record.withheld_ports()) {
-    release_times_[{{port.address()}, static_cast<uint16_t>(port.port())}] =
-        now + DecodeDuration(port.remaining_ms());
+    SetPort({{port.address()}, static_cast<uint16_t>(port.port())},
+            {now + DecodeDuration(port.remaining_ms()), port.is_displaced()});
   }
+  if (record.has_max_displaced_ms())
+    LimitDisplacedPorts(now + DecodeDuration(record.max_displaced_ms()));
   return absl::OkStatus();
 }
 

@@ -28,14 +28,20 @@ void Emitter::TranslateOutbound(const TransitPacket& packet, const nat::Session&
     context_.output.SendEgress(bytes, packet.header.history);
   });
   context_.activity.Add(Activity::kOutboundTranslated);
-  if (!NeedsRedirect(packet)) return;
-  context_.output.SendRedirect({.vm = session.vm,
-                                .remote_address = session.remote_address,
-                                .inside_port = session.inside_port,
-                                .remote_port = session.remote_port,
-                                .slice = context_.id,
-                                .protocol = ToNumber(session.protocol),
-                                .is_home_group = table_.addresses().IsExclusive(session.tenant)});
+  // An owner adopts the tag of any other flow. A connection's is part of its ordered number.
+  const tunnel::PacketMarks& marks = packet.header.marks;
+  const bool needs_tag = view.kind == packet::PacketKind::kTcp &&
+                         !marks.connection_number.IsSet() && marks.flow_tag != session.GetFlowTag();
+  if (!needs_tag && !NeedsRedirect(packet)) return;
+  context_.output.SendRedirect(
+      {.vm = session.vm,
+       .remote_address = session.remote_address,
+       .inside_port = session.inside_port,
+       .remote_port = session.remote_port,
+       .slice = context_.id,
+       .protocol = ToNumber(session.protocol),
+       .is_home_group = table_.addresses().IsExclusive(session.tenant),
+       .flow_tag = needs_tag ? session.GetFlowTag() : tunnel::kUnknownFlowTag});
   context_.activity.Add(Activity::kRedirectSent);
 }
 
@@ -51,18 +57,17 @@ void Emitter::TranslateInbound(const TransitPacket& packet, const nat::Session& 
 
 fastpath::SessionStart Emitter::GetStart(const nat::Session& session) const {
   return {table_.sessions().publisher().GetCommitTimeNs(session),
-          session.connection_number.IsSet()};
+          fastpath::MayFollowReply(session.connection_number)};
 }
 
 bool Emitter::TryDropCopy(const TransitPacket& packet, const nat::Session* session) {
   if (!packet.IsCopy() || !packet.view.CanOpenSession()) return false;
   // Without a session here, the copy of a datagram follows the lookup.
-  const bool is_usable =
-      packet.view.kind != packet::PacketKind::kTcp &&
-      (session == nullptr ||
-       (session->HasCommittedNumber(packet.header.marks.connection_number) &&
-        fastpath::CanTranslateDatagramCopy(GetOrigin(packet), GetStart(*session),
-                                           context_.output.GetMaxPacketAge().count())));
+  const bool is_usable = packet.view.kind != packet::PacketKind::kTcp &&
+                         (session == nullptr || (session->HasCommittedFlow(packet.header.marks) &&
+                                                 fastpath::CanTranslateDatagramCopy(
+                                                     GetOrigin(packet), GetStart(*session),
+                                                     context_.output.GetMaxPacketAge().count())));
   context_.drops.Add(Drop::kUnusableCopy, !is_usable);
   return !is_usable;
 }

@@ -51,7 +51,7 @@ uint16_t FastSlice::AllocateIpId(Ipv4Address public_address, Ipv4Address remote_
 void FastSlice::SetLease(Time end_time, bool ip_id_parity) {
   ip_id_parity_ = ip_id_parity;
   slice_writer_.SetIpIdParity(ip_id_parity);
-  slice_writer_.SetComplete(!table_->closure().IsWithholdingPorts());
+  slice_writer_.SetComplete(!table_->closure().NeedsUnmatchedPackets());
   PublishLeaseEnd(end_time);
 }
 

@@ -71,7 +71,9 @@ void HolderScan::RecordFlow(const packet::FlowKey& flow) {
 }
 
 void HolderScan::FinishScan() {
-  if (has_referred_session_ && !context_.map->IsHome(context_.id)) {
+  // Neither has a bucket here, and the slice's removal would forget both.
+  if ((has_referred_session_ || table_.closure().AwaitsLeases()) &&
+      !context_.map->IsHome(context_.id)) {
     is_bucket_occupied_[candidates_.front()] = true;
   }
   std::erase_if(candidates_, [&](placement::Bucket bucket) { return is_bucket_occupied_[bucket]; });

@@ -108,6 +108,7 @@ Time Ownership::Poll(Time now, InputState input_state) {
   if (log_.HasBuddy()) {
     deadline = std::min(deadline, expiry.RunTimers(now, emitter_));
     deadline = std::min(deadline, table_.nat().logger().Poll(now));
+    table_.closure().ShortenWaitsAfterLeases(now, sessions_, log_);
   }
   deadline = std::min(deadline, expiry.SendQueries(now, emitter_));
   renewal_waits_.EndConfirmedWaits(now);
@@ -171,9 +172,11 @@ void Ownership::HandleCommit(Time now, replication::LogIndex commit_index) {
   renewal_waits_.EndCommittedWaits(now, commit_index);
   table_.nat().logger().HandleCommit(now, commit_index);
   lookups_.HandleCommit(now, commit_index);
-  queues_.ReleaseCommittedPackets(
-      now, {WaitCause::kNumberCommit}, commit_index,
-      [this](Time release_time, TransitPacket& packet) { ProcessPacket(release_time, packet); });
+  queues_.ReleaseCommittedPackets(now, {WaitCause::kNumberCommit}, commit_index,
+                                  [this](Time release_time, TransitPacket& packet) {
+                                    packet.has_passed_barrier = true;
+                                    ProcessPacket(release_time, packet);
+                                  });
   admission_.HandleCommit(now, commit_index);
   overflow_.HandleCommit(commit_index);
   while (!announcements_.empty() && announcements_.front().first <= commit_index) {

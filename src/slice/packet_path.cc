@@ -84,16 +84,21 @@ void PacketPath::ChangeSession(Time now, const TransitPacket& packet, nat::Sessi
     case SessionChange::kDisplace:
       admission_.DisplaceSession(now, session, nat::EndReason::kVmDetached);
       break;
-    case SessionChange::kEndIfDenied:
-      if (context_.output.IsDenied(session.GetFlow())) {
-        logger_.EndSession(now, session, nat::EndReason::kIdleTimeout);
-      }
-      break;
     case SessionChange::kEnd:
       logger_.EndSession(now, session);
       break;
   }
   if (session.CanTranslate()) tracker_.AdoptIfOutdated(now, session);
+}
+
+void PacketPath::WaitForNumber(Time now, const TransitPacket& packet, nat::Session& session) {
+  // A change that cannot be committed would stall the flow that the session has now.
+  if (log_.HasBuddy()) {
+    if (const auto number = PlanNumberChange(packet, session)) {
+      logger_.RaiseConnectionNumber(now, session, *number);
+    }
+  }
+  wait_limiter_.QueuePacket(now, {WaitCause::kNumberCommit}, packet, log_.AppendBarrier());
 }
 
 void PacketPath::ExecuteVerdict(Time now, PacketVerdict verdict, TransitPacket& packet,
@@ -130,9 +135,7 @@ void PacketPath::ExecuteVerdict(Time now, PacketVerdict verdict, TransitPacket& 
     case PacketVerdict::kWaitForRenewal:
       return renewal_waits_.QueueForRenewal(now, packet, get_session());
     case PacketVerdict::kWaitForNumber:
-      logger_.RaiseConnectionNumber(now, get_session(), packet.header.marks.connection_number);
-      return wait_limiter_.QueuePacket(now, {WaitCause::kNumberCommit}, packet,
-                                       log_.AppendBarrier());
+      return WaitForNumber(now, packet, get_session());
     case PacketVerdict::kDropMalformed:
       return context_.drops.Add(Drop::kMalformedPacket);
     case PacketVerdict::kDropUnsupported:

@@ -1,5 +1,6 @@
 #include "slice/packet_verdict.h"
 
+#include "fastpath/copy_rules.h"
 #include "nat/packet_tracker.h"
 #include "nat/translator.h"
 #include "packet/responses.h"
@@ -11,6 +12,11 @@ namespace {
 
 using nat::SessionStatus;
 
+bool IsFlowConfirmed(const TransitPacket& packet, const nat::Session& session) {
+  if (session.HasCommittedFlow(packet.header.marks)) return true;
+  return packet.has_passed_barrier && !PlanNumberChange(packet, session);
+}
+
 PacketVerdict JudgeOutbound(const TransitPacket& packet, const nat::Session* session) {
   using enum PacketVerdict;
   if (session == nullptr) return kLookUp;
@@ -21,7 +27,7 @@ PacketVerdict JudgeOutbound(const TransitPacket& packet, const nat::Session* ses
   SHARDNAT_CHECK(session->vm == packet.header.vm);
   if (session->has_ended) return can_open ? kAdmit : kDropForUnusableSession;
   if (NeedsRenewalFor(*session, packet.view)) return kWaitForRenewal;
-  if (can_open && !session->HasCommittedNumber(packet.header.marks.connection_number)) {
+  if (packet.view.kind != packet::PacketKind::kIcmpError && !IsFlowConfirmed(packet, *session)) {
     return kWaitForNumber;
   }
   return packet::IsIcmpError(packet.view, packet::IcmpError::kReachabilityAnswer)
@@ -67,8 +73,25 @@ SessionChange PlanSessionChange(const TransitPacket& packet, const nat::Session*
   if (marks.connection_number > session->connection_number) {
     return marks.is_previous_closed || is_dormant ? kEnd : kNone;
   }
-  return is_dormant && !marks.connection_number.IsSet() && !marks.is_answered ? kEndIfDenied
-                                                                              : kNone;
+  const bool is_same_flow =
+      marks.connection_number.IsSet() ||
+      (marks.flow_tag == session->GetFlowTag() && marks.flow_tag != tunnel::kUnknownFlowTag);
+  return is_dormant && !is_same_flow ? kEnd : kNone;
+}
+
+std::optional<tunnel::ConnectionNumber> PlanNumberChange(const TransitPacket& packet,
+                                                         const nat::Session& session) {
+  // Packets with two tags would otherwise replace each other's without end.
+  if (packet.has_passed_barrier && packet.header.marks.flow_tag != tunnel::kUnknownFlowTag) {
+    return std::nullopt;
+  }
+  tunnel::PacketMarks marks = packet.header.marks;
+  marks.is_answered = false;  // The packet does not open the session.
+  const tunnel::ConnectionNumber number =
+      packet.CanOpenSession() ? fastpath::GetSessionNumber(marks, session.connection_number)
+                              : session.connection_number;
+  if (number == session.connection_number && !session.is_number_uncommitted) return std::nullopt;
+  return number;
 }
 
 PacketVerdict JudgePacket(const TransitPacket& packet, const nat::Session* session) {

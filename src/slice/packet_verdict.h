@@ -18,7 +18,7 @@ enum class PacketVerdict : uint8_t {
   kAnswerExpiredTtl,
   kWaitForSession,  // Until it is live or gone.
   kWaitForRenewal,
-  kWaitForNumber,  // Until the packet's connection number is committed.
+  kWaitForNumber,  // Until a commit confirms the session for the packet's number or tag.
   kDropMalformed,
   kDropUnsupported,
   kDropForbidden,
@@ -31,9 +31,7 @@ enum class SessionChange : uint8_t {
   kNone,
   kConfirmIfProven,  // See nat::PacketTracker::ConfirmByPacket().
   kDisplace,         // A VM that has taken over an inside address cannot use its predecessor's.
-  kEnd,              // The packet opens the flow's next connection.
-  // The packet may be a new flow on a dormant session, or a one-way flow that never stopped.
-  kEndIfDenied,
+  kEnd,              // The packet opens the tuple's next flow.
 };
 
 // For a packet that has just arrived, whose view may be invalid. Returns nullopt if the verdict
@@ -44,5 +42,8 @@ std::optional<PacketVerdict> JudgeArrival(const TransitPacket& packet);
 SessionChange PlanSessionChange(const TransitPacket& packet, const nat::Session* session);
 // That change must have been made.
 PacketVerdict JudgePacket(const TransitPacket& packet, const nat::Session* session);
+// For PacketVerdict::kWaitForNumber: the number that `session` must commit, if any.
+std::optional<tunnel::ConnectionNumber> PlanNumberChange(const TransitPacket& packet,
+                                                         const nat::Session& session);
 
 }  // namespace shardnat::slice

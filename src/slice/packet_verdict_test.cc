@@ -35,8 +35,12 @@ struct Input {
 Input MakeSyn(tunnel::PacketMarks marks = {kNumber}, VmId vm = kVm) {
   return {BuildPacket(MakeSegment(tcp::kSyn)), {.vm = vm, .tenant = kTenant, .marks = marks}};
 }
-Input MakeAck(VmId vm = kVm) {
-  return {BuildPacket(MakeSegment(tcp::kAck)), {.vm = vm, .tenant = kTenant}};
+Input MakeAck(VmId vm = kVm, tunnel::FlowTag tag = kNumber.counter_low) {
+  return {BuildPacket(MakeSegment(tcp::kAck)),
+          {.vm = vm, .tenant = kTenant, .marks = {.flow_tag = tag}}};
+}
+Input MakeTaggedDatagram(tunnel::FlowTag tag) {
+  return {BuildPacket(MakeDatagram()), {.vm = kVm, .tenant = kTenant, .marks = {.flow_tag = tag}}};
 }
 Input MakeReply(uint8_t ttl = 64) {
   return {packet::BuildPacket({.source = kRemote, .destination = kInside, .ttl = ttl}),
@@ -121,6 +125,9 @@ TEST(PacketVerdictTest, SessionChanges) {
                  {"its retransmission", MakeSyn(kRepeated), kLive, kNone},
                  {"SYN without a close", MakeSyn({kHigherNumber}), kLive, kNone},
                  {"SYN for a dormant session", MakeSyn({kHigherNumber}), kDormant, kEnd},
+                 {"dormant flow's datagram", MakeTaggedDatagram(5), kDormant, kNone},
+                 {"next flow's datagram", MakeTaggedDatagram(6), kDormant, kEnd},
+                 {"the same before the expiry", MakeTaggedDatagram(6), kOverdue, kNone},
                  {"SYN before the commit", MakeSyn(kNext), kPending, kNone},
                  {"other VM's SYN", MakeSyn({kNumber}, VmId{2}), kLive, kDisplace},
                  {"other VM's ACK", MakeAck(VmId{2}), kLive, kNone},
@@ -131,24 +138,29 @@ TEST(PacketVerdictTest, SessionChanges) {
 }
 
 TEST(PacketVerdictTest, OutboundPackets) {
-  ExpectResults(JudgePacket,
-                {{"first SYN", MakeSyn(), kMissing, kLookUp},
-                 {"unknown ACK", MakeAck(), kMissing, kLookUp},
-                 {"unknown notice", MakeNotice(), kMissing, kLookUp},
-                 {"SYN before the commit", MakeSyn(), kPending, kWaitForSession},
-                 {"SYN after the commit", MakeSyn(), kLive, kTranslate},
-                 {"SYN during a Delete", MakeSyn(), kDeleting, kWaitForSession},
-                 {"SYN without a proof", MakeSyn(), kUnconfirmed, kWaitForSession},
-                 {"higher number", MakeSyn({kHigherNumber}), kLive, kWaitForNumber},
-                 {"uncommitted number", MakeSyn(), kRenumbered, kWaitForNumber},
-                 {"ACK beside that", MakeAck(), kRenumbered, kTranslate},
-                 {"SYN after the end", MakeSyn(), kEnded, kAdmit},
-                 {"ACK after the end", MakeAck(), kEnded, kDropForUnusableSession},
-                 {"overdue ACK", MakeAck(), kOverdue, kWaitForRenewal},
-                 {"other VM's ACK", MakeAck(VmId{2}), kLive, kLookUp},
-                 {"other VM's SYN", MakeSyn({kNumber}, VmId{2}), kDeleting, kWaitForSession},
-                 {"notice", MakeNotice(), kPending, kApplyCloseNotice},
-                 {"host's answer", MakeReachabilityAnswer(), kOverdue, kRecordHostOutage}});
+  ExpectResults(
+      JudgePacket,
+      {{"first SYN", MakeSyn(), kMissing, kLookUp},
+       {"unknown ACK", MakeAck(), kMissing, kLookUp},
+       {"unknown notice", MakeNotice(), kMissing, kLookUp},
+       {"SYN before the commit", MakeSyn(), kPending, kWaitForSession},
+       {"SYN after the commit", MakeSyn(), kLive, kTranslate},
+       {"SYN during a Delete", MakeSyn(), kDeleting, kWaitForSession},
+       {"SYN without a proof", MakeSyn(), kUnconfirmed, kWaitForSession},
+       {"higher number", MakeSyn({kHigherNumber}), kLive, kWaitForNumber},
+       {"uncommitted number", MakeSyn(), kRenumbered, kWaitForNumber},
+       {"ACK beside that", MakeAck(), kRenumbered, kWaitForNumber},
+       {"ACK", MakeAck(), kLive, kTranslate},
+       {"other connection's ACK", MakeAck(kVm, 4), kLive, kWaitForNumber},
+       {"ACK without a tag", MakeAck(kVm, tunnel::kUnknownFlowTag), kLive, kWaitForNumber},
+       {"next flow's datagram", MakeTaggedDatagram(4), kLive, kWaitForNumber},
+       {"SYN after the end", MakeSyn(), kEnded, kAdmit},
+       {"ACK after the end", MakeAck(), kEnded, kDropForUnusableSession},
+       {"overdue ACK", MakeAck(), kOverdue, kWaitForRenewal},
+       {"other VM's ACK", MakeAck(VmId{2}), kLive, kLookUp},
+       {"other VM's SYN", MakeSyn({kNumber}, VmId{2}), kDeleting, kWaitForSession},
+       {"notice", MakeNotice(), kPending, kApplyCloseNotice},
+       {"host's answer", MakeReachabilityAnswer(), kOverdue, kRecordHostOutage}});
 }
 
 TEST(PacketVerdictTest, Replies) {

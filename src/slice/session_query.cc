@@ -60,15 +60,18 @@ DeletionStep DeleteSessionPage(Time now, nat::SessionReplica& replica, replicati
   if (end < table.GetIdLimit()) step.next_cursor = end;
   for (nat::SessionId id = cursor; id < end; ++id) {
     nat::Session* session = table.GetSession(id);
-    if (!IsMatch(filter, session) || session->has_ended) continue;
-    if (session->status == nat::SessionStatus::kLive && log.CanAdmit() &&
-        step.deleted_count < kMaxDeletionsPerStep) {
+    if (!IsMatch(filter, session) || session->status == nat::SessionStatus::kDeleting) continue;
+    if (!session->has_ended) {
+      if (session->status != nat::SessionStatus::kLive || !log.CanAdmit() ||
+          step.deleted_count == kMaxDeletionsPerStep) {
+        step.next_cursor = id;
+        break;
+      }
       replica.logger().EndSession(now, *session, nat::EndReason::kDeleted);
       ++step.deleted_count;
-    } else if (session->status != nat::SessionStatus::kDeleting) {
-      step.next_cursor = id;
-      break;
     }
+    step.unconfirmed_count +=
+        table.lifetimes().IsHeldByStaleLease(table.clock().ToTick(now), *session);
   }
   // The last barrier also proves that no later owner has the sessions.
   if (step.deleted_count > 0 || step.next_cursor != end) step.log_index = log.AppendBarrier();

@@ -67,6 +67,8 @@ struct SessionPage {
 
 struct DeletionStep {
   uint32_t deleted_count = 0;
+  // The matching sessions that have ended, now or earlier, and that a former replica may translate.
+  uint32_t unconfirmed_count = 0;
   std::optional<nat::SessionId> next_cursor;  // It stays at a session that cannot be deleted yet.
   uint64_t log_index = 0;  // The step counts once this is committed; 0 if it need not be.
 };

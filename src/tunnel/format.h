@@ -97,17 +97,18 @@ struct Stamp {
   void SetRange(const SequenceRange& range) {
     message_type = static_cast<MessageType>(ToNumber(message_type) | kRangeFlag |
                                             (range.has_fin ? kRangeFinFlag : 0));
+    map_version = incarnation_low_bits;
     shard = ShardId{range.size};
     incarnation_low_bits = range.first_sequence;
   }
 
   // On the sender's clock. It is compared only with other readings of that clock.
   CoarseTime send_time = 0;
-  MapVersion map_version = 0;
+  MapVersion map_version = 0;   // With a range, the FlowTag.
   Type type = Type::kOutbound;  // Authenticates HopHeader::type, and so the direction.
   // A kOutbound datagram has the flags above and PacketMarks::GetFlags() here.
   MessageType message_type = MessageType::kPacket;
-  // From a shard. A host stores its range or connection counter in these 48 bits.
+  // From a shard. A host stores its range, connection counter or FlowTag in these 48 bits.
   ShardId shard{};
   uint32_t incarnation_low_bits = 0;
 };
@@ -117,19 +118,25 @@ using Mac = uint64_t;
 
 // Between a host and a shard. See ComputePacketMac() and ComputeMessageMac().
 struct AttachedHeader {
-  // These three are for a kOutbound datagram.
+  // These five are for a kOutbound datagram.
+  MapVersion GetMapVersion() const { return stamp.HasRange() ? 0 : stamp.map_version; }
   ConnectionNumber GetConnectionNumber() const {
     if ((ToNumber(stamp.message_type) & PacketMarks::kNumberFlag) == 0) return {};
     return {attachment.move_counter, ToNumber(stamp.shard), stamp.incarnation_low_bits};
   }
+  FlowTag GetFlowTag() const {
+    if ((ToNumber(stamp.message_type) & PacketMarks::kNumberFlag) != 0) return kUnknownFlowTag;
+    return stamp.HasRange() ? stamp.map_version : stamp.incarnation_low_bits;
+  }
   PacketMarks GetMarks() const {
-    return PacketMarks::FromFlags(ToNumber(stamp.message_type), GetConnectionNumber());
+    return PacketMarks::FromFlags(ToNumber(stamp.message_type), GetConnectionNumber(),
+                                  GetFlowTag());
   }
   // The number's move counter is not sent: the receiver takes that of `attachment`.
   void SetMarks(const PacketMarks& marks) {
     stamp.message_type = MessageType{marks.GetFlags()};
     stamp.shard = static_cast<ShardId>(marks.connection_number.counter_high);
-    stamp.incarnation_low_bits = marks.connection_number.counter_low;
+    stamp.incarnation_low_bits = marks.connection_number.counter_low | marks.flow_tag;
   }
 
   HopHeader hop;
@@ -155,7 +162,8 @@ struct SliceMessageHeader {
   uint8_t hop_count = 0;
   uint8_t is_split : 1 = 0;
   uint8_t has_group_miss : 1 = 0;
-  uint8_t reserved : 6 = 0;
+  uint8_t has_flow_tag : 1 = 0;
+  uint8_t reserved : 5 = 0;
 };
 static_assert(sizeof(SliceMessageHeader) == 48);
 
@@ -192,8 +200,8 @@ struct Redirect {
   uint16_t remote_port = 0;
   SliceId slice{};
   uint8_t protocol = 0;
-  uint8_t is_home_group = 0;  // If not 0, `slice` has all sessions of the VM's tenant.
-  std::array<uint8_t, 4> reserved{};
+  uint8_t is_home_group = 0;           // If not 0, `slice` has all sessions of the VM's tenant.
+  FlowTag flow_tag = kUnknownFlowTag;  // If it is known, it replaces that of the flow.
 };
 
 // What a next hop has received of one round.

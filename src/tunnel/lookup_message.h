@@ -1,8 +1,8 @@
 #pragma once
 
 // The body of a MessageType::kLookup: a LookupHeader, the route, the ConnectionNumber and the
-// host's send time if the packet has a number, `group_miss` unless it is 0, and the packet. Its
-// size varies so that the usual lookup stays within kMaxOverhead.
+// host's send time if the packet has a number, `group_miss` and the FlowTag unless they are 0, and
+// the packet. Its size varies so that the usual lookup stays within kMaxOverhead.
 
 #include <optional>
 

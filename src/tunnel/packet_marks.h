@@ -35,16 +35,22 @@ struct ConnectionNumber {
 // lasts for 146 years after the epoch of `time_ns`.
 constexpr uint64_t ToConnectionCounter(uint64_t time_ns) { return time_ns >> 14; }
 
+// Tells a flow from the others on its tuple, on each packet that has no number. That of a TCP
+// connection is the `counter_low` of its SYN's number. See journal/flow-tags.md.
+using FlowTag = uint32_t;
+inline constexpr FlowTag kUnknownFlowTag = 0;
+
 struct PacketMarks {
-  // The wire form of all but the number's value. It leaves the low 4 bits of its byte free.
+  // The wire form of all but the number's value and the tag.
+  // It leaves the low 4 bits of its byte free.
   static constexpr uint8_t kAnsweredFlag = 0x10;
   static constexpr uint8_t kNumberFlag = 0x20;
   static constexpr uint8_t kPreviousClosedFlag = 0x40;
   static constexpr uint8_t kFirstDataFlag = 0x80;
 
-  static constexpr PacketMarks FromFlags(uint8_t flags, ConnectionNumber number) {
+  static constexpr PacketMarks FromFlags(uint8_t flags, ConnectionNumber number, FlowTag tag) {
     return {number, (flags & kPreviousClosedFlag) != 0, (flags & kFirstDataFlag) != 0,
-            (flags & kAnsweredFlag) != 0};
+            (flags & kAnsweredFlag) != 0, tag};
   }
   constexpr uint8_t GetFlags() const {
     return (connection_number.IsSet() ? kNumberFlag : 0) |
@@ -60,6 +66,7 @@ struct PacketMarks {
   bool is_first_data = false;
   // A UDP packet or ping without a number: the host had delivered a reply of its flow.
   bool is_answered = false;
+  FlowTag flow_tag = kUnknownFlowTag;  // Only without a `connection_number`.
 
   bool operator==(const PacketMarks&) const = default;
 };

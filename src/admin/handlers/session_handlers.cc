@@ -93,11 +93,13 @@ absl::StatusOr<json> DeleteSessions(server::ShardServer& node, const json& body)
   const nat::SessionId first_cursor = body.at("cursor");
   slice::DeletionStep step = {.next_cursor = first_cursor};
   uint64_t deleted_count = 0;
+  uint64_t unconfirmed_count = 0;
   for (const Time deadline = os::ReadClock() + kRequestDuration;
        step.next_cursor && os::ReadClock() < deadline;) {
     RETURN_IF_ERROR(ChangeOwnedSlice(node, body, [&](slice::Slice& slice, Time now) {
       step = slice.DeleteSessions(now, filter, *step.next_cursor);
     }));
+    unconfirmed_count += step.unconfirmed_count;
     if (step.log_index == 0) continue;
     const absl::Status status = os::RetryWhileUnavailable(kRequestDuration, 1ms, [&] {
       bool is_committed = false;
@@ -112,6 +114,7 @@ absl::StatusOr<json> DeleteSessions(server::ShardServer& node, const json& body)
   }
   if (step.next_cursor == first_cursor) return absl::UnavailableError("the slice's log is blocked");
   return json{{"deleted_count", deleted_count},
+              {"unconfirmed_count", unconfirmed_count},
               {"next_cursor", step.next_cursor ? json(*step.next_cursor) : json()}};
 }
 

@@ -73,7 +73,7 @@ void AddFlowTransferHandlers(Server& server, server::HostServer& node) {
   server.AddCallHandler("/v1/vms/flows/import", [call_agent](const json& body) {
     const host::AttachmentKey key = ParseAttachmentKey(body);
     const host::ExportedFlows flows{
-        body.value("admitted_tuples", std::vector<uint64_t>()),
+        body.value("admitted_tuples", std::vector<host::TaggedTuple>()),
         body.value("connections", std::vector<host::ExportedConnection>())};
     return call_agent([&](HostAgent& agent, Time now) { agent.ImportFlows(now, key, flows); });
   });

@@ -49,8 +49,15 @@ absl::Status RunSessionList(const Context& context, const slice::SessionFilter& 
 
 absl::Status RunSessionDelete(const Context& context, const slice::SessionFilter& filter) {
   ASSIGN_OR_RETURN(const auto client, OperatorClient::Open(context.state_directory));
-  ASSIGN_OR_RETURN(const uint64_t count, DeleteSessions(*client, filter));
-  context.PrintResult({{"deleted_count", count}}, fmt::format("Sessions deleted: {}.", count));
+  ASSIGN_OR_RETURN(const auto deletion, DeleteSessions(*client, filter));
+  std::string text = fmt::format("Sessions deleted: {}.", deletion.deleted_count);
+  if (deletion.unconfirmed_count != 0) {
+    text += fmt::format(
+        "\nNot confirmed: {}. An unreachable former replica may translate these until it "
+        "returns its lease. `shardnat status` names it; switch its machine off to be sure.",
+        deletion.unconfirmed_count);
+  }
+  context.PrintResult(ToJson(deletion), text);
   return absl::OkStatus();
 }
 

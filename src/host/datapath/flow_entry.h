@@ -115,9 +115,9 @@ struct FlowEntry {
     }
     if (id.IsTcp()) {
       tcp.TrackOutbound(packet.segment, is_after_pause);
-      return {.is_first_data = tcp.IsFirstData(packet.segment)};
+      return {.is_first_data = tcp.IsFirstData(packet.segment), .flow_tag = flow_tag};
     }
-    if (!id.IsDns()) return {.is_answered = dns.has_reply()};
+    if (!id.IsDns()) return {.is_answered = dns.has_reply(), .flow_tag = flow_tag};
     if (notice_count != 0) dns = {};
     if (NeedsNextNumber()) TakeNextNumber(time);
     dns.TrackQuery(packet.has_header, packet.dns_id);
@@ -129,6 +129,7 @@ struct FlowEntry {
     const bool is_after_pause = RecordPacketTime(now);
     if (!id.IsTcp()) dns.RecordReply();
     if (!packet.has_header) return true;
+    if (id.IsTcp() && tcp.AnswersLastSyn(packet.segment)) flow_tag = number.counter_low;
     if (id.IsTcp()) return tcp.TrackInbound(packet.segment, packet.is_copy, is_after_pause);
     dns.TrackResponse(packet.dns_id);
     return true;
@@ -165,6 +166,9 @@ struct FlowEntry {
 
   FlowId id;
   tunnel::ConnectionNumber number;  // An imported entry keeps that of its earlier attachment.
+  // A SYN alone does not change it. A connection that this host has met in mid-stream has none
+  // until an import or a Redirect brings it.
+  tunnel::FlowTag flow_tag = tunnel::kUnknownFlowTag;
   tunnel::CoarseTime last_packet_time = 0;
   SliceId redirect = tunnel::kAnySlice;  // The slice with the session, if that is not the home.
   uint8_t notice_count = 0;              // Sent for this number. It saturates.
@@ -204,7 +208,9 @@ inline FlowEntry MakeFlowEntry(const FlowId& id, PacketTime time) {
                   .number = tunnel::ConnectionNumber::Make(GetMoveCounter(id.attachment),
                                                            time.connection_counter),
                   .last_packet_time = time.now};
-  if (!id.IsTcp()) entry.dns = {};
+  if (id.IsTcp()) return entry;
+  entry.flow_tag = entry.number.counter_low | 1;
+  entry.dns = {};
   return entry;
 }
 

@@ -30,6 +30,7 @@ struct FlowCommand {
     kTrackOutbound,
     kTrackInbound,
     kSetRedirect,  // To that of `entry`, if the flow has an entry.
+    kSetFlowTag,   // Likewise.
     kInsert,       // If it has none, and its share has room.
     kReplace,      // These two only if its FlowSlot still has `revision`.
     kErase,
@@ -74,7 +75,9 @@ void FindFlow(Memory& memory, HostEntry& host, FlowCommand& command) {
     return;
   }
   const SliceId redirect = command.entry.redirect;
+  const tunnel::FlowTag flow_tag = command.entry.flow_tag;
   command.entry = slot->entry;
+  if (command.kind == Kind::kSetFlowTag) command.entry.flow_tag = flow_tag;
   if (command.kind == Kind::kSetRedirect) command.entry.redirect = redirect;
 }
 
@@ -142,6 +145,8 @@ void WriteFlow(Memory& memory, HostEntry& host, FlowCommand& command) {
   } else if (slot == nullptr) {
     table.InsertEntry(command.cursor, command.share_index, command.entry);
     verdict.has_entry = command.cursor.index != kNoFlow;
+    // Each of the flow's packets would have another tag.
+    if (!verdict.has_entry) verdict.marks.flow_tag = tunnel::kUnknownFlowTag;
     // Nothing would end that connection's session.
     if (!verdict.has_entry && (command.kind == Kind::kInsert || command.packet.MayBeSyn())) {
       verdict.action = FlowAction::kDropForFullShare;

@@ -23,7 +23,7 @@ namespace shardnat::host {
 
 // Increment it with every change of the memory or meaning of a table, of a FlowEntry or of an
 // AgentEvent. An agent replaces the tables of another version with empty ones.
-inline constexpr uint32_t kTableVersion = 5;
+inline constexpr uint32_t kTableVersion = 6;
 
 // A value with one writer. A reader sees parts of two values only if it outlasts two writes.
 template <typename Value>
