@@ -22,11 +22,11 @@ Verdict NativeFastPath::ProcessDatagram(Time now, MutableBytes datagram, bool is
     verdict.outcome =
         RelayDelivery(tables_.shard(), datagram.data(), datagram.data() + datagram.size(), verdict);
   }
-  if (verdict.outcome == Counter::kRefusedWithoutCredit) {
-    verdict.outcome = RefuseFirstPacket(tables_, verdict);
-  }
+  // If the worker has stopped, its tables may lack a session, so routers must replay the datagram.
+  const bool is_refused = verdict.outcome == Counter::kRefusedWithoutCredit;
+  if (is_refused) verdict.outcome = RefuseFirstPacket(tables_, verdict);
   CountDatagram(tables_.shard(), cpu_, verdict.hop,
-                is_output_buffered || verdict.outcome == Counter::kPassedToWorker);
+                is_output_buffered || is_refused || verdict.outcome == Counter::kPassedToWorker);
   CountOutcome(cpu_, verdict.outcome);
   return verdict;
 }

@@ -101,6 +101,7 @@ class FrameFinisher {
   int FinishFrame(CpuEntry& cpu) {
     const int action = ApplyVerdict();
     if (verdict_.outcome == Counter::kRefusedWithoutCredit) {
+      is_left_to_worker_ = true;  // See NativeFastPath::ProcessDatagram().
       KernelMemory memory;
       verdict_.outcome = RefuseFirstPacket(memory, verdict_);
     }
