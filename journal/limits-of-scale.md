@@ -33,7 +33,7 @@ The same run showed 12 of 16 routers as impaired by some slow route, and all hos
 | Rule | Alternative, and why not |
 |---|---|
 | A host avoids slow paths only among three routers of its own. With one fast router of 16, that router gets about 3/16 of the hosts, not all | Ignoring slowness while most routers are slow moves all hosts at once when the count crosses the threshold. With two candidates, two slow routers of three would keep hosts |
-| A sender's copies are at most a tenth of its datagrams over 10 s, plus 1,024. A real failure needs 10 to 40 ms of them | A count of rounds does not bound the bytes, because witnesses' rounds are empty |
+| A sender's copies are at most a tenth of its datagrams over 10 s ([now 3%](saturated-network.md#the-collapse-at-full-size)), plus 1,024. A real failure needs 10 to 40 ms of them | A count of rounds does not bound the bytes, because witnesses' rounds are empty |
 | A healthy round trip is `link_health_period` / 20, and at least 50 ms | Another setting. The control links' limit already follows this one |
 
 ## A router's probes

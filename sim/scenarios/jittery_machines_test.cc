@@ -66,5 +66,21 @@ TEST_F(JitteryMachinesTest, QuietPathRegainsItsShortTimeout) {
   EXPECT_LT(sim_.GetMaxPacketDelay(first_packet), 10ms);
 }
 
+TEST(JitteryPathTest, StallsAreExpectedForAHealthPeriod) {
+  Options options{.router_count = 1};
+  options.shard.link.health_period = 4s;
+  OwnershipScenario sim(options);
+  const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
+  for (int count = 0; count < 5; ++count) {
+    const Network::RuleId rule = sim.network().HoldMessages({.to = {kShardA}});
+    sim.traffic().SendPacket(flow, Side::kServer);
+    sim.RunFor(kStallDuration);
+    sim.network().RemoveRule(rule);
+    sim.RunFor(1500ms);
+  }
+  // Only the second stall shows that they recur.
+  EXPECT_LE(sim.cluster().GetCounter(kAllRouters, "router.next_hop_failures"), 2);
+}
+
 }  // namespace
 }  // namespace shardnat::sim

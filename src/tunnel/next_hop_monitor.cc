@@ -25,7 +25,8 @@ void NextHopMonitor::AddNextHop(Time now, NextHopId id) {
                      .emplace(id, NextHop{.quality = PathQuality(settings_.health_period),
                                           .current_round = round,
                                           .round_start_time = now,
-                                          .echoed_round = round - 1})
+                                          .echoed_round = round - 1,
+                                          .stalls = StallHistory(settings_.health_period)})
                      .second);
   delegate_.StartRound(id, round);
   // A next hop counts no datagram before its first probe.
@@ -62,7 +63,7 @@ void NextHopMonitor::HandleEcho(Time now, NextHopId id, const Probe& echo) {
   const size_t index = echo.round - next_hop.rounds.front().round;
   const Time probe_time = next_hop.rounds[index].probe_time;
   if (std::exchange(next_hop.late_tick_count, 0) >= settings_.miss_count && advance == 1 &&
-      now - probe_time <= next_hop.quality.GetMaxRoundTrip()) {
+      now - probe_time <= next_hop.round_trip + next_hop.quality.GetMaxRoundTrip()) {
     next_hop.stalls.RecordStall(now, now - probe_time);
   }
   if (!next_hop.is_up) {

@@ -72,7 +72,7 @@ class NextHopMonitor {
     // that bring it up again, and the later rounds that may overtake a datagram. 1 to 7.
     int miss_count = 5;
     Duration max_packet_age = 1s;  // An older round is forgotten.
-    Duration health_period = 1s;   // See PathQuality.
+    Duration health_period = 1s;   // See PathQuality and StallHistory.
   };
 
   // The datagrams of one round whose class is in `class_mask`.

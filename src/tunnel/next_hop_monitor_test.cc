@@ -277,6 +277,20 @@ TEST_F(NextHopMonitorTest, OverloadedPathsGetNoCopies) {
   EXPECT_EQ(replayed_rounds_.size(), 0);
 }
 
+TEST_F(NextHopMonitorTest, VaryingQueueOnASlowPathCausesNoFurtherFailure) {
+  const auto vary_queue = [&] {
+    for (int step = -30; step < 30; ++step) {
+      receivers_[kOwner].one_way_delay = 45ms - std::abs(step) * 500us;
+      RunFor(step == 0 ? 100ms : 1ms, /*is_sending=*/true);
+    }
+    RunFor(200ms, /*is_sending=*/true);
+  };
+  for (int count = 0; count < 4; ++count) vary_queue();
+  state_change_count_ = 0;
+  for (int count = 0; count < 4; ++count) vary_queue();
+  EXPECT_EQ(state_change_count_, 0);
+}
+
 TEST_F(NextHopMonitorTest, ProbesThatOvertakeDatagramsCauseNoReplay) {
   datagram_delay_ = 3ms;
   RunFor(100ms, /*is_sending=*/true);

@@ -6,9 +6,9 @@
 
 namespace shardnat::tunnel {
 
-// Limits a sender's copies to a tenth of its recent datagrams. In a congested network many next
+// Limits a sender's copies to 3% of its recent datagrams. In a congested network many next
 // hops seem to fail, and their copies would sustain the congestion. A real failure needs the copies
-// of some milliseconds, and the budget holds those of a second. See journal/limits-of-scale.md.
+// of some milliseconds, and the budget holds those of 300 ms. See journal/limits-of-scale.md.
 class ReplayBudget {
  public:
   void RecordDatagrams(Time now, int datagram_count) {
@@ -25,7 +25,7 @@ class ReplayBudget {
   }
 
  private:
-  static constexpr double kMaxCopyFraction = 0.1;
+  static constexpr double kMaxCopyFraction = 0.03;
   static constexpr Duration kWindow = 10s;
   // In each window, for a sender that has only just become busy.
   static constexpr double kAllowedCopyCount = 1024;

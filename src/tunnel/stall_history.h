@@ -9,23 +9,24 @@ namespace shardnat::tunnel {
 // journal/replay-on-jittery-paths.md.
 class StallHistory {
  public:
-  // Stalls recur if they are this close, and have ceased after as long.
-  static constexpr Duration kWindow = 1s;
+  // Stalls recur if they are within `window` of each other, and have ceased after as long.
+  explicit StallHistory(Duration window) : window_(window) {}
 
   void RecordStall(Time now, Duration duration) {
-    is_recurring_ = last_time_ > now - kWindow;
+    is_recurring_ = last_time_ > now - window_;
     last_time_ = now;
-    if (duration < longest_duration_ && longest_time_ > now - kWindow) return;
+    if (duration < longest_duration_ && longest_time_ > now - window_) return;
     longest_duration_ = duration;
     longest_time_ = now;
   }
 
   // One stall alone gives 0.
   Duration GetJitter(Time now) const {
-    return is_recurring_ && last_time_ > now - kWindow ? longest_duration_ : Duration();
+    return is_recurring_ && last_time_ > now - window_ ? longest_duration_ : Duration();
   }
 
  private:
+  Duration window_;
   Time last_time_ = Time::min();
   bool is_recurring_ = false;
   Duration longest_duration_{};
