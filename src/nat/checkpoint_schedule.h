@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 
 #include "absl/functional/function_ref.h"
@@ -11,7 +12,7 @@
 namespace shardnat::nat {
 
 // An owner starts to log checkpoints this long after the first packet that needs one. A takeover
-// may lose any number of them, and a handoff loses none.
+// may lose any number of them, and so may a handoff on a slow path.
 inline constexpr Duration kCheckpointDelay = 1s;
 // It then logs them in batches at this interval until none remains.
 inline constexpr Duration kCheckpointBatchInterval = 5ms;
@@ -30,9 +31,14 @@ class CheckpointSchedule {
   void AddSession(Time now, SessionId id) {
     if (changed_ids_.IsEmpty()) next_batch_time_ = now + kCheckpointDelay;
     changed_ids_.InsertId(id);
+    last_change_time_ = now;
   }
   void RemoveSession(SessionId id) { changed_ids_.EraseId(id); }
 
+  // No change that still needs a checkpoint is later. Nothing if there is none.
+  std::optional<Time> GetLastUnloggedChangeTime() const {
+    return changed_ids_.IsEmpty() ? std::nullopt : std::optional(last_change_time_);
+  }
   // When LogCheckpoints() is due, or kNever.
   Time GetDeadline() const;
 
@@ -46,6 +52,7 @@ class CheckpointSchedule {
   IdSet changed_ids_;  // The sessions that need a checkpoint.
   Duration batch_phase_;
   Time next_batch_time_;
+  Time last_change_time_;
   uint64_t uncommitted_log_index_ = 0;  // 0 once the last checkpoints are committed.
 };
 

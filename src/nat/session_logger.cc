@@ -47,6 +47,10 @@ void SessionLogger::StartOwning(Time now) {
 void SessionLogger::StopOwning() {
   SHARDNAT_CHECK(table_.IsOwned());
   uncommitted_numbers_.clear();
+  // The next owner gets this with the first activity report, and so expires no session too early.
+  if (const std::optional<Time> time = checkpoints_.GetLastUnloggedChangeTime()) {
+    table_.lifetimes().RecordUnseenPackets(*time);
+  }
   // A session that a packet has confirmed still has its repeated Create in the queue.
   std::erase_if(uncommitted_creates_, [&](const UncommittedChange& change) {
     const SessionStatus status = table_.GetSession(change.id)->status;

@@ -77,7 +77,9 @@ std::optional<FormerOwnership> Owner::Reconcile(Time now) {
 
   // The buddy acks this epoch until it gets the StepDown, as if neither knew of the swap yet.
   log_.StartClosing();
-  log_.AppendDeferredRecords(now);
+  // The state can do without the remaining ones, whereas an aborted handoff costs a snapshot.
+  deferral_deadline_ = std::min(deferral_deadline_, now + context_.settings.handoff_timeout / 2);
+  if (now < deferral_deadline_) log_.AppendDeferredRecords(now);
   const OutgoingStream* buddy = log_.buddy();
   const Duration round_trip_time = buddy != nullptr && buddy->GetProgress()
                                        ? buddy->last_ack_time() - buddy->GetProgress()->time

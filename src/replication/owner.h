@@ -75,6 +75,7 @@ class Owner {
   bool had_lease_ = false;
   bool had_buddy_ = false;
   Time handoff_deadline_ = kNever;
+  Time deferral_deadline_ = kNever;  // A handoff appends no deferred record after it.
 };
 
 }  // namespace shardnat::replication
