@@ -30,8 +30,8 @@ for the network, and for a worker near saturation. An earlier, invalid pair of r
 copies in 0.24 to 0.33 s with one buddy, and in 0.26 to 0.43 s with spread buddies.
 
 The slices are exposed to a second failure for equally long, and the expected loss from two random failures is equal;
-spreading makes it four times as frequent and a quarter as large. One buddy stays the default. Spread the buddies if
-shards run above half of their capacity.
+spreading makes it four times as frequent and a quarter as large. One buddy was the default until its doubling
+[caused a collapse at full size](saturated-network.md#the-collapse-at-full-size). It suits shards that run below half of their capacity.
 
 ## At the full peak
 

@@ -245,7 +245,9 @@ TEST(CloseNoticeTest, SynThatExceedsTheMaximumAgeWhileItWaitsOpensNoSession) {
 
 TEST(CloseNoticeTest, DeleteLeavesWithTheNextCreateOfAnySliceOrWithinTheDeferral) {
   for (const bool has_create : {false, true}) {
-    OwnershipScenario sim({.slices_per_shard = 2});
+    Options options{.slices_per_shard = 2};
+    options.shard.replication.spread_buddies = false;  // So that both slices share a link.
+    OwnershipScenario sim(options);
     sim.traffic().ResetFlow(sim.ConnectFlow(sim.MakeFlowSpec()), Side::kVm);
     const FlowSpec other_slice = sim.PlaceOnSlice({sim.GetVm()}, SliceId{1});
     const auto get_count = [&](const std::string& name) {

@@ -5,34 +5,50 @@
 namespace shardnat::sim {
 namespace {
 
-constexpr int kShardCount = 4;
-constexpr int kSliceCount = 4 * kShardCount;
-constexpr int kFlowCount = 4 * kSliceCount;
+constexpr int kSlicesPerShard = 4;
+
+Options MakeOptions(int shard_count, int shards_per_machine) {
+  return {.shard_count = shard_count,
+          .slices_per_shard = kSlicesPerShard,
+          .shards_per_failure_domain = shards_per_machine,
+          .bucket_count = 1021};
+}
 
 class SaturatedNetworkScenario : public Scenario {
  public:
-  // The load of a shard is about 6 MB/s, in both directions together.
-  SaturatedNetworkScenario(int bytes_per_second, Duration queue_time)
-      : Scenario({.shard_count = kShardCount, .slices_per_shard = 4, .bucket_count = 1021}) {
-    for (int index = 0; index < kFlowCount; ++index) {
-      const auto slice = static_cast<SliceId>(index % kSliceCount);
-      EXPECT_TRUE(ConnectFlow(PlaceOnSlice({GetVm(1, index % 2)}, slice)).is_established);
+  // The load of a shard is about 6 MB/s, in both directions together. A failure domain is one
+  // machine, whose interface carries `bytes_per_second`.
+  SaturatedNetworkScenario(const Options& options, int bytes_per_second, Duration queue_time)
+      : Scenario(options), slice_count_(options.shard_count * kSlicesPerShard) {
+    EXPECT_EQ(CountAdmittedFlows(4 * slice_count_), 4 * slice_count_);
+    std::map<int, std::vector<Node>> machines;
+    for (int shard = 0; shard < options.shard_count; ++shard) {
+      machines[shard / options.shards_per_failure_domain].push_back(Node::Shard(shard));
     }
-    for (int shard = 0; shard < kShardCount; ++shard) {
-      network().LimitRate(
-          {.from = {Node::Shard(shard)}, .both_ways = true, .channel = Channel::kDatagram},
-          {.service_time = 1us,
-           .max_queue_length = static_cast<int>(queue_time / 1us),
-           .byte_time = Duration(1s) / bytes_per_second});
+    for (const auto& [index, shards] : machines) {
+      network().LimitRate({.from = shards, .both_ways = true, .channel = Channel::kDatagram},
+                          {.service_time = 1us,
+                           .max_queue_length = static_cast<int>(queue_time / 1us),
+                           .byte_time = Duration(1s) / bytes_per_second});
     }
   }
 
-  // Sends 12,000 packets a second. Returns how many are lost, except in the last 200 ms.
+  // Opens `flow_count` flows on the slices in turn.
+  int CountAdmittedFlows(int flow_count) {
+    int admitted_count = 0;
+    for (int index = 0; index < flow_count; ++index) {
+      const auto slice = static_cast<SliceId>(index % slice_count_);
+      admitted_count += ConnectFlow(PlaceOnSlice({GetVm(1, index % 2)}, slice)).is_established;
+    }
+    return admitted_count;
+  }
+
+  // Sends 750 packets a second to each slice. Returns how many are lost, except in the last 200 ms.
   int64_t CountLostPackets(Duration duration) {
     const size_t first_id = traffic().packets().size();
     for (Duration elapsed{}; elapsed < duration; elapsed += 1ms) {
-      for (int count = 0; count < 6; ++count) {
-        const Flow& flow = traffic().flows()[next_flow_index_++ % kFlowCount];
+      for (int count = 0; count < slice_count_ * 3 / 8; ++count) {
+        const Flow& flow = traffic().flows()[next_flow_index_++ % traffic().flows().size()];
         for (const Side side : {Side::kServer, Side::kVm}) traffic().SendPacket(flow, side, 1200);
       }
       RunFor(1ms);
@@ -47,24 +63,32 @@ class SaturatedNetworkScenario : public Scenario {
 
   int CountDisplacedSlices() const {
     int count = 0;
-    for (int index = 0; index < kSliceCount; ++index) {
+    for (int index = 0; index < slice_count_; ++index) {
       const store::SliceRecord record = GetSlice(static_cast<SliceId>(index));
       count += record.owner.shard != record.native_shard;
     }
     return count;
   }
 
+  uint64_t GetCount(const std::string& name) {
+    return cluster().GetCounter(kAllShards, "shard." + name);
+  }
+
  private:
+  const int slice_count_;
   size_t next_flow_index_ = 0;
 };
 
-void ExpectRecoveryAfterTheShardReturns(int bytes_per_second, Duration queue_time) {
-  SaturatedNetworkScenario sim(bytes_per_second, queue_time);
+void ExpectRecoveryAfterTheShardReturns(int bytes_per_second, Duration queue_time,
+                                        Duration recovery_time = 2s) {
+  Options options = MakeOptions(/*shard_count=*/4, /*shards_per_machine=*/1);
+  options.shard.replication.spread_buddies = false;  // So that the loss saturates a shard.
+  SaturatedNetworkScenario sim(options, bytes_per_second, queue_time);
   EXPECT_EQ(sim.CountLostPackets(500ms), 0);
   sim.cluster().CrashNode(Node::Shard(1));
   EXPECT_GT(sim.CountLostPackets(4s), 1000);
   sim.cluster().StartNode(Node::Shard(1));
-  sim.CountLostPackets(2s);
+  sim.CountLostPackets(recovery_time);
   EXPECT_EQ(sim.CountLostPackets(5s), 0);
   EXPECT_EQ(sim.CountDisplacedSlices(), 0);
 }
@@ -75,6 +99,38 @@ TEST(SaturatedNetworkTest, LossEndsAfterTheShardReturns) {
 
 TEST(SaturatedNetworkTest, LossEndsAfterTheShardReturnsWithShortQueues) {
   ExpectRecoveryAfterTheShardReturns(9'000'000, 5ms);
+}
+
+// The round trip exceeds `ack_timeout`, also to the shard that returns.
+TEST(SaturatedNetworkTest, LossEndsAfterTheShardReturnsWithLongQueues) {
+  ExpectRecoveryAfterTheShardReturns(8'500'000, 200ms, /*recovery_time=*/4s);
+}
+
+// A machine that got all lost slices would be saturated, and pass its own on to the next one.
+TEST(SaturatedNetworkTest, LossOfAFailureDomainSaturatesNoOtherMachine) {
+  SaturatedNetworkScenario sim(MakeOptions(/*shard_count=*/10, /*shards_per_machine=*/2),
+                               18'000'000, 400ms);
+  ASSERT_TRUE(sim.WaitUntilHealthy());
+  for (const int shard : {0, 1}) sim.cluster().CrashNode(Node::Shard(shard));
+  sim.CountLostPackets(500ms);
+  EXPECT_EQ(sim.CountLostPackets(6s), 0);
+  EXPECT_EQ(sim.GetCount("takeover") + sim.GetCount("handoff"), 2 * kSlicesPerShard);
+  EXPECT_EQ(sim.CountAdmittedFlows(40), 40);
+}
+
+TEST(SaturatedNetworkTest, SlowPathsToSeveralShardsMoveNoReplica) {
+  SaturatedNetworkScenario sim(MakeOptions(/*shard_count=*/6, /*shards_per_machine=*/2), 18'000'000,
+                               400ms);
+  const uint64_t snapshot_count = sim.GetCount("snapshot_started");
+  // A sudden delay would look like silence.
+  for (int step = 0; step < 4; ++step) {
+    sim.network().ImpairMessages({.from = {kAllRouters}, .to = {Node::Shard(0), Node::Shard(1)}},
+                                 {.delay = 20ms});
+    sim.CountLostPackets(250ms);
+  }
+  EXPECT_EQ(sim.CountLostPackets(3s), 0);
+  EXPECT_EQ(sim.GetCount("takeover") + sim.GetCount("handoff"), 0);
+  EXPECT_EQ(sim.GetCount("snapshot_started"), snapshot_count);
 }
 
 // The wait is only for faults that traffic can explain.

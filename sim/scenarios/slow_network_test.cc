@@ -47,5 +47,46 @@ TEST_F(SlowNetworkTest, HandoffDoesNotTimeOut) {
   EXPECT_EQ(GetCount("takeover"), 0);
 }
 
+// An owner that has lost its routers does not wait for its checkpoints before the swap.
+TEST(SlowHandoffTest, UnloggedCheckpointsCauseNoTakeoverAndNoEarlyExpiry) {
+  constexpr Duration kTimeout = 20s;
+  Options options;
+  options.shard.slice.nat.timeouts.icmp = kTimeout;
+  OwnershipScenario sim(options);
+  // Only the worker sees these pings, so the former owner's activity reports do not have them.
+  const FlowSpec spec = sim.MakeFlowSpec(packet::Protocol::kIcmp);
+  for (int index = 0; index < 10'000; ++index) {
+    sim.traffic().OpenFlow(spec);
+    if (index % 25 == 0) sim.RunFor(1ms);
+  }
+  sim.network().ImpairMessages({.from = {kAllShards}, .to = {kAllShards}}, {.delay = 20ms});
+  sim.RunFor(kTimeout / 2);
+  const Time refresh_time = sim.now();
+  for (const Flow& flow : sim.traffic().flows()) {
+    sim.traffic().SendPacket(flow, Side::kVm);
+    if (flow.index % 25 == 0) sim.RunFor(1ms);
+  }
+  sim.RunFor(10ms);
+  sim.CutLinks({kShardA}, {kAllRouters});
+  ASSERT_TRUE(sim.WaitForRole(kShardB, replication::Role::kOwner));
+  EXPECT_EQ(sim.cluster().GetCounter(kAllShards, "shard.takeover"), 0);
+  sim.RunFor(refresh_time + kTimeout - 2s - sim.now());
+  sim.AuditAllFlows();
+}
+
+// Shard B takes over, and the snapshot for shard A never ends.
+TEST(SlowHandoffTest, LossyOwnerDoesNotYieldDuringItsBuddysSnapshot) {
+  OwnershipScenario sim({.shard_count = 2});
+  sim.ConnectFlows(100);
+  sim.network().DropMessages(
+      SelectStreamItems(kShardB, kShardA, replication::ItemKind::kSnapshotEnd));
+  sim.cluster().PauseNode(kShardA);
+  ASSERT_TRUE(sim.WaitForRole(kShardB, replication::Role::kOwner));
+  sim.cluster().ResumeNode(kShardA);
+  sim.network().ImpairMessages({{kAllRouters}, {kShardB}}, {.loss_probability = 0.15});
+  sim.RunFor(4s);
+  EXPECT_EQ(sim.GetSlice(kSlice).epoch, 2);
+}
+
 }  // namespace
 }  // namespace shardnat::sim

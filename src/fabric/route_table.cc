@@ -76,10 +76,12 @@ bool RouteTable::HasAnnouncer(NextHopIndex next_hop) const {
                      [&](const auto& entry) { return entry.second.route.next_hop == next_hop; });
 }
 
-bool RouteTable::IsPathDegraded(wire::PeerId peer) const {
+RouteTable::PathFault RouteTable::GetPathFault(wire::PeerId peer) const {
   const auto entry = announcers_.find(peer);
-  if (entry == announcers_.end()) return false;
-  return next_hops_.GetState(entry->second.route.next_hop).is_failing;
+  if (entry == announcers_.end()) return PathFault::kNone;
+  const tunnel::NextHopState state = next_hops_.GetState(entry->second.route.next_hop);
+  if (!state.is_failing) return PathFault::kNone;
+  return is_congested_ && state.IsUp() ? PathFault::kCongested : PathFault::kDegraded;
 }
 
 void RouteTable::RemoveAnnouncements(wire::PeerId peer, std::span<const SliceId> slices) {

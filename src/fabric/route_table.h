@@ -43,8 +43,9 @@ class RouteTable {
   void HandleLinkLoss(Time now, wire::PeerId peer);
   void RemoveAnnouncers(NextHopIndex next_hop);
   bool HasAnnouncer(NextHopIndex next_hop) const;
-  // Whether the path to `peer` is down, slow or lossy now.
-  bool IsPathDegraded(wire::PeerId peer) const;
+  // Whether the path to `peer` is down, slow or lossy now. See wire::RouterState.
+  enum class PathFault : uint8_t { kNone, kDegraded, kCongested };
+  PathFault GetPathFault(wire::PeerId peer) const;
 
   // Call it after any change, also of a next hop's state. Returns the time of the next call.
   Time Update(Time now);
@@ -110,8 +111,8 @@ class RouteTable {
   void ExpireAnnouncers(Time now);
   // Whether `time` has passed. If not, Update() is due by then.
   bool HasPassed(Time now, Time time);
-  // Returns the chosen route, which may have no next hop.
   void DetectCongestion();
+  // Returns the chosen route, which may have no next hop.
   Route UpdateNextHop(Time now, Slice& slice);
   Route MakeRoute(const Slice& slice, const Announcement& announcement) const;
   bool IsBetterThanDegradedRoutes(const tunnel::NextHopState& router) const;
@@ -136,8 +137,8 @@ class RouteTable {
   uint64_t route_change_count_ = 0;
   uint8_t unhealthy_route_count_ = 0;
   bool has_failing_route_ = false;
-  // From the time when the paths to two shards are degraded until none is. Meanwhile no traffic
-  // goes to a buddy only because its path is healthier. See journal/saturated-network.md.
+  // From the time when the paths to two shards are degraded until none is. Meanwhile no traffic and
+  // no role goes to a shard only because its path is healthier. See journal/saturated-network.md.
   bool is_congested_ = false;
 };
 

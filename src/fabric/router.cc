@@ -243,7 +243,9 @@ void Router::UpdateRoutes(Time now) {
                           (is_failing ? tunnel::Probe::kFailingRouteFlag : 0) |
                           routes_.GetUnhealthyRouteCount() * tunnel::Probe::kUnhealthyRouteUnit);
   for (const auto& [peer, link] : shard_links_) {
-    state.is_path_degraded = routes_.IsPathDegraded(peer);
+    const RouteTable::PathFault fault = routes_.GetPathFault(peer);
+    state.is_path_degraded = fault == RouteTable::PathFault::kDegraded;
+    state.is_path_congested = fault == RouteTable::PathFault::kCongested;
     link->PublishState(AsBytes(wire::EncodeState(state)));
   }
 }

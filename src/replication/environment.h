@@ -47,6 +47,8 @@ class Environment {
   virtual Health GetHealth() const = 0;
   // Whether a path that every slice needs is dead. If not, too much traffic can explain any health.
   virtual bool IsCutOff() const { return GetHealth() == Health::kUnusable; }
+  // Whether most paths to the routers are unhealthy, even if GetHealth() excuses it as congestion.
+  virtual bool MayBeSaturated() const { return false; }
   virtual TableRoom GetTableRoom() const { return {}; }
   // Whether the worker is so short of CPU time that its iterations are late.
   virtual bool IsLate() const { return false; }

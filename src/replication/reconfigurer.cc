@@ -98,9 +98,11 @@ bool Reconfigurer::ShouldYieldToBuddy(Time now) {
                              context_.environment.GetHealth() == Health::kUnusable);
   unhealthy_since_ = is_unhealthy ? std::min(unhealthy_since_, now) : kNever;
   cut_off_since_ = context_.environment.IsCutOff() ? std::min(cut_off_since_, now) : kNever;
+  // A swap during the buddy's snapshot starts another one, whose load can cause the next swap.
+  if (!is_unhealthy || (!buddy->GetProgress() && cut_off_since_ == kNever)) return false;
   // The buddy's health must be recent, because it may have failed in the same way since.
-  return is_unhealthy && buddy->last_ack_time() >= unhealthy_since_ + GetYieldDelay(now) &&
-         IsBuddyLinkUp() && log_.GetProtection(now) != Protection::kBuddyRestarted;
+  return buddy->last_ack_time() >= unhealthy_since_ + GetYieldDelay(now) && IsBuddyLinkUp() &&
+         log_.GetProtection(now) != Protection::kBuddyRestarted;
 }
 
 // If displaced slices have saturated this worker's paths, they would saturate the next owner's too.
@@ -117,12 +119,25 @@ Duration Reconfigurer::GetYieldDelay(Time now) const {
   return std::max(kImpairmentTimeout, is_native ? hold_down : hold_down / 2);
 }
 
+bool Reconfigurer::MayBeSaturated() const {
+  return cut_off_since_ == kNever &&
+         (unhealthy_since_ != kNever || context_.environment.GetHealth() != Health::kHealthy ||
+          context_.environment.MayBeSaturated());
+}
+
+// Any other follower's acks would wait in the same queue, and the native shard could never return.
+bool Reconfigurer::HasFailed(Time now, const OutgoingStream& stream) const {
+  const Protection protection = stream.GetProtection(now);
+  const bool is_queued = protection == Protection::kBuddySlow && !stream.IsBroken() &&
+                         stream.last_ack_time() > now - context_.settings.ack_timeout &&
+                         context_.environment.MayBeSaturated() && cut_off_since_ == kNever;
+  return IsFailure(protection) && !is_queued;
+}
+
 Time Reconfigurer::ReconfigureReplicas(Time now) {
   const Reason reason = AssessBuddy(now);
   search_start_ = reason == Reason::kNone ? kNever : std::min(search_start_, now);
-  const bool may_be_saturated =
-      cut_off_since_ == kNever &&
-      (unhealthy_since_ != kNever || context_.environment.GetHealth() != Health::kHealthy);
+  const bool may_be_saturated = MayBeSaturated();
   const std::optional<store::ReplicaId> failback_target =
       selector_.FindFailbackTarget(now, /*has_hold_down=*/!may_be_saturated);
   std::optional<store::ReplicaId> preferred_buddy =
@@ -187,7 +202,7 @@ Reconfigurer::Reason Reconfigurer::AssessBuddy(Time now) {
     has_buddy_rejected_snapshot_ = true;
   }
   // After a takeover the buddy is the failed owner, although its link may not have timed out yet.
-  if (IsFailure(log_.GetProtection(now)) || has_buddy_rejected_snapshot_ ||
+  if (log_.buddy() == nullptr || HasFailed(now, *log_.buddy()) || has_buddy_rejected_snapshot_ ||
       (!log_.HasBuddy() && !log_.buddy()->acked_generation())) {
     return Reason::kFailed;
   }
@@ -244,7 +259,7 @@ void Reconfigurer::DriveLearner(Time now, Reason reason,
       is_worse_than_buddy || learner.IsUnusable() || (learner.IsImpaired() && !accepts_impaired);
   // The fault that has made this worker unusable may degrade all of its links too.
   const bool has_failed =
-      IsFailure(learner.GetProtection(now)) ||
+      HasFailed(now, learner) ||
       (reason == Reason::kBothUnusable ? learner.health() == Health::kUnusable
                                        : reason != Reason::kFailed && is_rejected);
   const bool is_needed = reason != Reason::kNone || preferred_buddy == learner.follower();

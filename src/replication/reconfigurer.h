@@ -34,6 +34,9 @@ class Reconfigurer {
   enum class Reason : uint8_t { kNone, kImpaired, kBothUnusable, kLeaving, kFailed };
 
   std::optional<store::ReplicaId> FindPreferredBuddy(Time now);
+  bool MayBeSaturated() const;
+  // A saturated worker blames no follower for acks that are late but still arrive.
+  bool HasFailed(Time now, const OutgoingStream& stream) const;
   Reason AssessBuddy(Time now);
   BuddySelector::Requirement GetRequirement(Time now, Reason reason) const;
   void DriveLearner(Time now, Reason reason, std::optional<store::ReplicaId> preferred_buddy);

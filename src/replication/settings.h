@@ -26,10 +26,10 @@ struct Settings {
   Duration max_hold_down = 60s;
 
   // Gives each slice of a shard another buddy, so that a takeover adds a fraction of a shard's load
-  // to each of several shards instead of doubling the load of one. Off by default, because more
-  // pairs of simultaneous failures then lose sessions. Turn it on if shards run above half of their
-  // capacity. See journal/buddy-layout.md.
-  bool spread_buddies = false;
+  // to each of several shards instead of doubling the load of one. Without it, fewer pairs of
+  // simultaneous failures lose sessions, but shards must run below half of their capacity.
+  // See journal/buddy-layout.md.
+  bool spread_buddies = true;
 
   // An idle log sends an empty segment this often. Its ack renews the lease.
   Duration keepalive_interval = 50ms;

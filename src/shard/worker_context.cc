@@ -59,7 +59,7 @@ replication::PeerLink WorkerContext::GetPeerLink(SliceId slice, ShardId shard) {
   const wire::Link* link = UsePeerLink(slice, shard);
   if (link == nullptr) return {};
   return {.is_up = link->IsUp(),
-          .is_degraded = link->IsDegraded() && !announcer.AreMostLinksUnhealthy(),
+          .is_degraded = link->IsDegraded() && !MayBeSaturated(),
           .has_version_mismatch =
               !link->IsUp() && link->GetStatus().state == wire::LinkState::kVersionMismatch,
           .incarnation = link->GetPeerIncarnation(),

@@ -42,6 +42,7 @@ struct WorkerContext final : replication::Environment {
   replication::PeerLink GetPeerLink(SliceId slice, ShardId shard) override;
   replication::Health GetHealth() const override;
   bool IsCutOff() const override;
+  bool MayBeSaturated() const override { return announcer.MayBeSaturated(); }
   replication::TableRoom GetTableRoom() const override;
   bool IsLate() const override { return links.GetWorkerSlowdown(now) > 1; }
   replication::UplinkReport GetUplinkReport() const override { return uplink_report; }

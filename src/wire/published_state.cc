@@ -48,6 +48,7 @@ std::string EncodeState(const RouterState& state) {
   message.set_route_count(state.route_count);
   message.set_is_impaired(state.is_impaired);
   message.set_is_path_degraded(state.is_path_degraded);
+  message.set_is_path_congested(state.is_path_congested);
   return message.SerializeAsString();
 }
 
@@ -80,7 +81,8 @@ std::optional<ShardState> DecodeShardState(Bytes bytes) {
 RouterState DecodeRouterState(Bytes bytes) {
   proto::RouterState message;
   if (!message.ParseFromArray(bytes.data(), bytes.size())) return {};
-  return {message.route_count(), message.is_impaired(), message.is_path_degraded()};
+  return {message.route_count(), message.is_impaired(), message.is_path_degraded(),
+          message.is_path_congested()};
 }
 
 }  // namespace shardnat::wire

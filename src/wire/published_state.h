@@ -53,6 +53,8 @@ struct RouterState {
   bool is_impaired = false;
   // To the receiving shard. Packets show a slight loss much sooner than the heartbeats of a link.
   bool is_path_degraded = false;
+  // Set instead if that path is up and another shard's is degraded too, which load can explain.
+  bool is_path_congested = false;
 };
 
 std::string EncodeState(const ShardState& state);

@@ -66,9 +66,14 @@ void RouteAnnouncer::HandleLinkChange(const Link& link) {
 }
 
 size_t RouteAnnouncer::GetHealthyLinkCount() const {
-  return std::ranges::count_if(routers_, [](const Router& router) {
-    return router.link->IsUp() && !router.link->IsDegraded() && !router.state.is_path_degraded;
+  return std::ranges::count_if(routers_, &Router::IsHealthy);
+}
+
+bool RouteAnnouncer::MayBeSaturated() const {
+  const auto uncongested_count = std::ranges::count_if(routers_, [](const Router& router) {
+    return router.IsHealthy() && !router.state.is_path_congested;
   });
+  return 2 * uncongested_count < std::ssize(routers_);
 }
 
 bool RouteAnnouncer::IsAnyLinkUp() const {

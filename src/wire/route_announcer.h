@@ -41,6 +41,8 @@ class RouteAnnouncer {
   // The links that are up and not degraded.
   size_t GetHealthyLinkCount() const;
   bool AreMostLinksUnhealthy() const { return 2 * GetHealthyLinkCount() < routers_.size(); }
+  // Like the previous method, but a congested path counts as unhealthy too.
+  bool MayBeSaturated() const;
   bool IsAnyLinkUp() const;
   bool HasReadyRouter() const;
 
@@ -53,6 +55,10 @@ class RouteAnnouncer {
 
  private:
   struct Router {
+    bool IsHealthy() const {
+      return link->IsUp() && !link->IsDegraded() && !state.is_path_degraded;
+    }
+
     Link* link = nullptr;
     Endpoint base;
     RouterState state{};  // The default unless `link` is up.

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from harness.cluster import SERVER_ADDRESS
+from harness.cluster import ONE_BUDDY_SETTINGS, SERVER_ADDRESS
 from harness.known_issues import check_promise, known_issue
 from harness.traffic import find_slice, select_flows
 from harness.waiting import wait_until
@@ -89,7 +89,7 @@ def test_terminated_shard_serves_until_its_withdrawal_has_propagated(start_clust
 
 @pytest.mark.parametrize("fault", ["crash", "kill"])
 def test_host_starts_while_the_first_slice_has_no_replica(start_cluster, start_traffic, fault):
-    cluster = start_cluster(fabric="bgp", hosts=1)
+    cluster = start_cluster(fabric="bgp", hosts=1, settings=ONE_BUDDY_SETTINGS)
     traffic = start_traffic(cluster)
     wait_until(lambda: [list_replicas(cluster, f"shard-{index}") for index in (0, 2)] ==
                [{"shard-0", "shard-1"}, {"shard-2", "shard-3"}],
@@ -110,7 +110,7 @@ def test_host_starts_while_the_first_slice_has_no_replica(start_cluster, start_t
                          [("shard-0", ["shard-2", "shard-3"]), ("shard-2", ["shard-0", "shard-1"])])
 def test_draining_shard_serves_flows_whose_new_home_has_no_replica(start_cluster, start_traffic,
                                                                    draining_shard, lost_shards):
-    cluster = start_cluster(fabric="bgp", hosts=1)
+    cluster = start_cluster(fabric="bgp", hosts=1, settings=ONE_BUDDY_SETTINGS)
     traffic = start_traffic(cluster)
     flows = select_flows(cluster.get_status(), traffic.open_flows(80, protocols=["udp"]),
                          owner=draining_shard)

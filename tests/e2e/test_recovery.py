@@ -4,6 +4,7 @@ import time
 
 import pytest
 
+from harness.cluster import ONE_BUDDY_SETTINGS
 from harness.traffic import select_flows
 from harness.tokens import use_wrong_token
 from harness.waiting import wait_until
@@ -107,7 +108,7 @@ def test_shard_is_removed_only_once_it_is_drained(start_cluster, start_traffic):
 
 @pytest.mark.parametrize("trigger", ["restart", "operator"])
 def test_loss_of_both_replicas_resets_only_their_slices(start_cluster, start_traffic, trigger):
-    cluster = start_cluster(settings=SHORT_QUARANTINE)
+    cluster = start_cluster(settings=SHORT_QUARANTINE | ONE_BUDDY_SETTINGS)
     traffic = start_traffic(cluster)
     status = cluster.get_status()
     lost_shards = ("shard-0", "shard-1")

@@ -21,6 +21,8 @@ SMALL_TABLE_SETTINGS = {"fast_path.session_capacity": 65536, "fast_path.vm_capac
 # An owner that is cut from all shards keeps its slices only if it writes to etcd within about two
 # heartbeat intervals. A takeover is correct too, but is not the state that such tests examine.
 ISOLATED_OWNER_SETTINGS = {"failover.shard_heartbeat_interval": "100ms"}
+# All slices of shard N then have the buddy N + 1, so a test can lose the replicas of chosen shards.
+ONE_BUDDY_SETTINGS = {"failover.spread_buddies": "false"}
 _UNHEALTHY_WARNINGS = ("etcd_full", "etcd_lost_data", "shard_routes_pending", "slice_relayed")
 
 Json = dict[str, Any]
