@@ -71,3 +71,20 @@ With 20,000 hosts and 8 routers, the loss of eight shards lost no packet of 32 f
 Those of a shard stay constant, but a router's and etcd's grow with S. That run had 40,000 VMs. With an index by revision in the simulated store, 400,000 take 624 s and 35 GiB, and lose no packet (21 ms).
 A shard then handles 1.15 times the messages of the brief's size, and the mean host 0.74 times. **A host that attaches a VM handles 3.8 times as many**, 2,608 against 688 a second, because it announces to every slice.
 I did not add the flag for a first attachment: neither etcd nor the hosts can prove that there was no earlier one while either is unreachable, and a missed announcement misdirects replies.
+
+## Hosts' probes in a congestion
+
+The [third full-size run](where-the-time-goes.md#the-collapses) had this loop again. After the loss of a domain, some of a host's 24 routers was nearly always late, and each late echo made the host probe all of them every 3 ms.
+Routers answered 3.4M probes a second instead of 0.3M, beside 6M packets. Remembering stalls for longer had made it worse (1.3M before), because a late router now stayed suspected instead of failing.
+
+A host selects among three routers, so the others are now *spares*: their late echoes cause no further probes, and only one at a time is a witness. A witness also has at most five probes in transit.
+
+| One host, 24 routers, delays of 20 to 300 ms that change each second | Probes a second |
+|---|---|
+| Before | 947 |
+| Only the bound on probes in transit | 565 |
+| Only spares | 285 |
+| Both | 266 |
+| And a spare's late echo does not count as a loss that needs more probes | **200** |
+
+The price: a host that loses all three of its routers at once may send its copies to a dead spare, and needs up to 120 ms. Hosts with up to three routers have no spare.

@@ -9,6 +9,7 @@ One machine carries an eighth of the brief's load, on one kernel and one clock. 
 3. Does `peak.toml` give three valid runs in a row on an idle 32-core machine? The development machine is never idle, so this takes one borrowed machine.
 4. Where does the time go at the brief's full rate, beside the hardware's limit? That rate needs about 100 machines. 8 shards at the same rate for each come first, on 14: they test the sizing and give the baseline for CPU.
 5. Do [the rules against the collapse](saturated-network.md#the-collapse-at-full-size) end it, and are the three RSTs gone? 8 shards on 13 machines did not collapse, and the simulator has no model of these machines' stalls, so this takes the full size again.
+6. That run stayed congested, with 3.4M probes a second from hosts. Does it recover once [those are bounded](limits-of-scale.md#hosts-probes-in-a-congestion)? The probes grow as hosts times routers, so no smaller cluster shows it.
 
 ## The rig
 

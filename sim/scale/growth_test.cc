@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "sim/draw.h"
 #include "sim/frames.h"
 #include "sim/simulation.h"
 #include "tunnel/datagram.h"
@@ -107,6 +108,51 @@ TEST(HostProbeTest, JitterDoesNotMakeAHostProbeEveryRouterContinuously) {
   // Without jitter, these are 32 and 70.
   EXPECT_LT(count_probes_per_second(/*sends_packets=*/false), 64);
   EXPECT_LT(count_probes_per_second(/*sends_packets=*/true), 140);
+}
+
+// The queue to each router takes a new length of up to 300 ms in each second, as in a congestion.
+TEST(HostProbeTest, CongestionDoesNotMakeAHostProbeEveryRouterContinuously) {
+  constexpr int kRouterCount = 24;
+  constexpr int kSecondCount = 10;
+  Options options{.router_count = kRouterCount, .host_count = 1};
+  options.shard.link.health_period = 4s;
+  Simulation simulation(options);
+  const Flow& flow = simulation.ConnectFlow({simulation.GetVm()});
+  const auto run_second = [&] {
+    for (int router = 0; router < kRouterCount; ++router) {
+      simulation.network().ImpairMessages(
+          {.from = {Node::Router(router)}, .to = {kAllHosts}},
+          {.delay = DrawDuration(simulation.random(), 20ms, 300ms)});
+    }
+    for (int step = 0; step < 200; ++step) {
+      simulation.traffic().SendPacket(flow, Side::kVm);
+      simulation.RunFor(5ms);
+    }
+  };
+  int probe_count = 0;
+  for (int second = 0; second < kSecondCount; ++second) {
+    probe_count += CountDatagrams(simulation, {.from = {kAllHosts}, .filter = IsProbe}, run_second);
+    simulation.network().RemoveAllRules();
+  }
+  EXPECT_LT(probe_count / kSecondCount, 350);
+}
+
+TEST(HostProbeTest, HostFindsTheLastRouterAfterTheLossOfAllOthers) {
+  Simulation simulation({.router_count = 6, .host_count = 1});
+  const Flow& flow = simulation.ConnectFlow({simulation.GetVm()});
+  for (int survivor = 0; survivor < 6; ++survivor) {
+    for (int router = 0; router < 6; ++router) {
+      if (router != survivor)
+        simulation.network().DropMessages({{kAllHosts}, {Node::Router(router)}});
+    }
+    for (int count = 0; count < 24; ++count) {
+      simulation.traffic().SendPacket(flow, Side::kVm);
+      simulation.RunFor(5ms);
+    }
+    EXPECT_TRUE(simulation.ProbeFlow(flow, Side::kVm, 5ms)) << survivor;
+    simulation.network().RemoveAllRules();
+    simulation.RunFor(10s);
+  }
 }
 
 TEST(RouterShareTest, TwoSlowRoutesOfManyDoNotMoveTheHostsToOneRouter) {

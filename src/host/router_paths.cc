@@ -81,6 +81,7 @@ void RouterPaths::SelectRouter() {
   for (const auto& [id, router] : routers_) candidates.push_back(id);
   std::ranges::sort(candidates, std::greater(), get_preference);
   candidates.resize(std::min(candidates.size(), kCandidateCount));
+  for (auto& [id, router] : routers_) router.is_spare = std::ranges::count(candidates, id) == 0;
   selected_router_ = *std::ranges::max_element(candidates, {}, [this](NextHopId id) {
     return std::pair(routers_.at(id).is_listed, routers_.at(id).state.GetRank());
   });
@@ -137,6 +138,7 @@ Time RouterPaths::Poll(Time now) {
       for (CopySource* source : copy_sources_)
         source->DiscardCopiesBefore(static_cast<RouterId>(id), kNever);
     }
+    if (router.is_listed && router.is_monitored) monitor_.SetSpare(id, router.is_spare);
   }
   std::erase_if(routers_, [](const auto& entry) { return !entry.second.is_listed; });
   const Time probe_time = monitor_.Poll(now);

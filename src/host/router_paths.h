@@ -53,6 +53,7 @@ class RouterPaths final : private tunnel::NextHopMonitor::Delegate {
     Endpoint endpoint;
     bool is_listed = true;  // Otherwise it is being removed.
     bool is_monitored = false;
+    bool is_spare = false;  // Not among the candidates for the selection.
     tunnel::NextHopState state;
     Time first_unanswered_time = kNever;  // Of the first probe since the last echo.
   };

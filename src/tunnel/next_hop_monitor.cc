@@ -153,13 +153,17 @@ void NextHopMonitor::RunTick(Time now) {
   const bool needs_witnesses = DetectFailures(now);
   const bool is_idle_probe_due = now >= next_idle_probe_time_;
   if (is_idle_probe_due) next_idle_probe_time_ = now + settings_.idle_probe_interval;
+  bool needs_spare_witness = needs_witnesses;
   for (auto& [id, next_hop] : next_hops_) {
     RecountLastRound(id, next_hop);
     while (!next_hop.rounds.empty() &&
            next_hop.rounds.front().probe_time <= now - settings_.max_packet_age) {
       next_hop.rounds.pop_front();
     }
-    if ((needs_witnesses &&
+    const bool is_witness = next_hop.is_spare ? next_hop.is_up && !IsOverdue(now, next_hop) &&
+                                                    std::exchange(needs_spare_witness, false)
+                                              : needs_witnesses;
+    if ((is_witness && !HasEnoughProbes(now, next_hop) &&
          now >= std::max(GetEarliestProbeTime(id, next_hop), GetTurnTime(id, next_hop))) ||
         is_idle_probe_due || now >= GetProbeTime(now, id, next_hop)) {
       EndRound(now, id, next_hop);
@@ -230,8 +234,9 @@ Time NextHopMonitor::GetProbeTime(Time now, NextHopId id, const NextHop& next_ho
   constexpr Round kMaxRetryCount = 16;
   const bool has_just_failed =
       !next_hop.is_up && next_hop.current_round - next_hop.echoed_round <= kMaxRetryCount;
-  return has_just_failed || next_hop.quality.NeedsProbes(now) ||
-                 HasUnconfirmedDatagrams(id, next_hop)
+  const bool needs_verdict = next_hop.is_spare ? next_hop.is_up && next_hop.miss_count > 0
+                                               : next_hop.quality.NeedsProbes(now);
+  return has_just_failed || needs_verdict || HasUnconfirmedDatagrams(id, next_hop)
              ? std::max({next_hop.round_start_time + settings_.min_round_duration,
                          GetEarliestProbeTime(id, next_hop), GetTurnTime(id, next_hop)})
              : kNever;
@@ -305,11 +310,18 @@ bool NextHopMonitor::IsOverdue(Time now, const NextHop& next_hop) {
 bool NextHopMonitor::DeservesWitnesses(Time now, NextHopId id, const NextHop& next_hop) const {
   // With the shortest rounds, witnesses add nothing to the rate of probes under load.
   if (settings_.min_round_duration <= settings_.probe_interval) return true;
+  const bool is_in_use = HasUnconfirmedDatagrams(id, next_hop);
+  if (next_hop.is_spare && !is_in_use) return false;
   const Duration max_allowance = next_hop.quality.GetMaxRoundTrip() / 2;
-  const Duration allowance = HasUnconfirmedDatagrams(id, next_hop)
-                                 ? std::min(4 * next_hop.round_trip_deviation, max_allowance)
-                                 : max_allowance;
+  const Duration allowance =
+      is_in_use ? std::min(4 * next_hop.round_trip_deviation, max_allowance) : max_allowance;
   return GetUnansweredProbeTime(next_hop) < now - next_hop.round_trip - allowance;
+}
+
+bool NextHopMonitor::HasEnoughProbes(Time now, const NextHop& next_hop) const {
+  const Round unanswered_count = next_hop.current_round - next_hop.echoed_round - 1;
+  return settings_.min_round_duration > settings_.probe_interval && next_hop.is_up &&
+         !IsOverdue(now, next_hop) && std::cmp_greater(unanswered_count, settings_.miss_count);
 }
 
 bool NextHopMonitor::HasUnconfirmedDatagrams(NextHopId id, const NextHop& next_hop) const {

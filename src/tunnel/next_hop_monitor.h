@@ -107,6 +107,9 @@ class NextHopMonitor {
   void AddNextHop(Time now, NextHopId id);
   // Replays all that is unconfirmed. No more datagrams may be sent to the next hop.
   void RemoveNextHop(NextHopId id);
+  // The sender does not intend to use a spare next hop. So its late echo causes no further probes,
+  // and one spare at a time is a witness. See journal/limits-of-scale.md.
+  void SetSpare(NextHopId id, bool is_spare) { next_hops_.at(id).is_spare = is_spare; }
   NextHopState GetState(NextHopId id) const { return next_hops_.at(id).state; }
 
   // `echo` must be authentic. Ignores one that answers no outstanding probe. Call it for all echoes
@@ -160,6 +163,7 @@ class NextHopMonitor {
     StallHistory stalls;
     int late_tick_count = 0;            // Like `miss_count`, but without an allowance for `stalls`.
     Time duplicate_time = Time::min();  // When an echo last counted more datagrams than were sent.
+    bool is_spare = false;
     bool is_up = false;
     bool has_failed = false;          // It has been up and then down.
     bool has_stopped_worker = false;  // See Probe::kStoppedWorkerFlag.
@@ -192,6 +196,8 @@ class NextHopMonitor {
   // Whether an overdue next hop is late enough to probe all others. Some of their echoes are late
   // too, and must rarely be that late, or the probes would sustain themselves.
   bool DeservesWitnesses(Time now, NextHopId id, const NextHop& next_hop) const;
+  // Whether a witness on a long path already has enough probes in transit for a verdict.
+  bool HasEnoughProbes(Time now, const NextHop& next_hop) const;
   bool HasUnconfirmedDatagrams(NextHopId id, const NextHop& next_hop) const;
 
   const Settings settings_;
