@@ -11,7 +11,7 @@ namespace shardnat::sim {
 
 // A cluster of real protocol cores in a simulated environment. Equal options and equal calls give
 // equal runs. Time passes only in RunFor(), RunUntil() and the methods below that wait. Safety and
-// replica checks run throughout, and add to violations(). See docs/simulator.md.
+// replica checks run throughout, and add to violations(). See docs/testing.md.
 class Simulation : public World {
  public:
   // Starts every node and VM, and waits until the cluster is healthy.

@@ -1,6 +1,6 @@
 #pragma once
 
-// The contents of a workload file. docs/workload-format.md describes each field.
+// The contents of a workload file. deploy/examples/workload.toml describes each field.
 
 #include <array>
 #include <cstdint>

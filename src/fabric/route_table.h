@@ -30,6 +30,10 @@ struct RouteStatus {
 
 // Ranks the shards' announcements, and writes the best route of each slice and the detour to the
 // forwarder's tables. Changes take effect in Update().
+//
+// The later epoch wins. A healthy path to the owner is best, then one to the buddy, and then a
+// detour. A slow path, or a replica whose process has stopped, is the last choice. But a degraded
+// owner keeps its packets if the paths to two shards are degraded, which suggests congestion.
 class RouteTable {
  public:
   // `next_hops` must outlive the table.

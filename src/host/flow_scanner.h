@@ -12,6 +12,10 @@ namespace shardnat::host {
 // Applies the timeouts to a host's flow entries. It sends the notice of a finished flow until a
 // shard acknowledges it, and erases an entry then, or once it is idle. See tunnel/close_notice.h.
 // It probes the sockets of a quiet connection for which TcpConnection::NeedsProbe().
+//
+// The VM gets the first probe, and its ACK means that the connection is open. After a RST segment,
+// the VM's RST means closed; if the VM is silent, the connection is closed unless the server sends
+// an ACK within about 40 s. Without a RST segment, only the server's RST closes it.
 class FlowScanner {
  public:
   class Delegate {

@@ -11,6 +11,10 @@ namespace shardnat::replication {
 // An owner's changes to its slice record: replaces a buddy that has failed, is leaving or is not
 // the best choice, and starts the handoff for a failback, an evacuation, the end of a drain or a
 // buddy with better Health.
+//
+// A replica that is less healthy than the other for 300 ms loses its role. A shard that must leave
+// accepts an impaired successor after 1 s. If both replicas are unusable, the owner looks for a
+// third shard.
 class Reconfigurer {
  public:
   Reconfigurer(Context& context, RecordClient& records, OwnerLog& log, PeerHistory& history);

@@ -24,6 +24,9 @@ struct BgpSession {
 //
 // A probe is one ping while all is well. That is too few for a quick verdict that chance does not
 // decide, so extra pings precede each verdict. See journal/uplink-measurements.md.
+//
+// An uplink is silent after five unanswered probes in a row, and lossy if it loses about a fifth of
+// its pings. So a gateway may ignore up to half of all pings without being taken for dead.
 class UplinkMonitor {
  public:
   // Shards notice a common outage at most this far apart. That is less than the time for which an

@@ -9,6 +9,10 @@ namespace shardnat::tunnel {
 
 // Decides from one path's probes and counts whether it is slow or lossy. A single outage or stall
 // is neither. See journal/path-health.md.
+//
+// With the default health period, a path is degraded if its round trip stays above 50 ms, or it
+// keeps losing over 2% of its datagrams. A lossy one is avoided for 5 s, and for up to 180 s if the
+// loss keeps returning.
 class PathQuality {
  public:
   // Samples and hold-downs scale with `health_period`.

@@ -7,6 +7,9 @@
 namespace shardnat::wire {
 
 // Decides whether a link hears its peer.
+//
+// The peer is silent after `miss_count` heartbeat intervals, or up to 4 times that if it has
+// reported that its iterations are late. A worker that has itself stalled waits up to 5 times that.
 class SilenceDetector {
  public:
   SilenceDetector(Time now, Duration timeout) : timeout_(timeout), last_receive_time_(now) {}
