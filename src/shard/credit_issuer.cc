@@ -23,7 +23,6 @@ constexpr Duration kMaxBurstDuration = 1s;
 constexpr Duration kMinRevocationWaitTime = 400ms;
 constexpr Duration kMaxWaitTime = 700ms;
 
-constexpr Duration kMinSampleDuration = 20ms;
 constexpr Duration kMaxSampleDuration = 400ms;
 constexpr Duration kCollectionInterval = 10ms;
 constexpr Duration kMaxRefusalGap = 1s;
@@ -75,10 +74,14 @@ std::span<const CreditIssuer::Packet* const> CreditIssuer::TakeBatch(Time now,
 void CreditIssuer::UpdateLimit(Time now, size_t batch_size, size_t discarded_count) {
   if (backlog_start_time_ == kNever) {
     backlog_start_time_ = sample_start_time_ = now;
+    last_batch_time_ = now;
+    longest_batch_gap_ = 0s;
     sample_count_ = 0;
   }
+  longest_batch_gap_ = std::max(longest_batch_gap_, now - std::exchange(last_batch_time_, now));
   const Duration sample_duration = now - sample_start_time_;
-  if (sample_duration >= kMinSampleDuration) {
+  // A shorter backlog needs no refusal, and one stall says nothing about the worker's rate.
+  if (now - backlog_start_time_ - longest_batch_gap_ >= kSustainedQueueTime) {
     const Duration queue_time =
         now < backlog_start_time_ + kMaxBurstDuration ? kBurstQueueTime : kSustainedQueueTime;
     const int64_t target = queue_time * static_cast<int64_t>(sample_count_) / sample_duration;

@@ -58,6 +58,8 @@ class CreditIssuer {
   std::vector<const Packet*> batch_;
 
   Time backlog_start_time_ = kNever;  // Every batch since then has been full or had discards.
+  Time last_batch_time_;
+  Duration longest_batch_gap_{};  // Of the backlog.
   // The batches of the backlog since `sample_start_time_` have had `sample_count_` packets.
   Time sample_start_time_;
   size_t sample_count_ = 0;

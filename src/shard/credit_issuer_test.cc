@@ -49,6 +49,16 @@ TEST_F(CreditIssuerTest, CreditsFollowTheTimeThatOtherInputLeaves) {
   EXPECT_EQ(entry_.credits.GetTakenCount(), 0);
 }
 
+TEST_F(CreditIssuerTest, BurstAfterAStallIsNotRefused) {
+  for (int count = 0; count < 100; ++count) ASSERT_TRUE(TrySendPacket(kTenant));
+  TakeBatch();
+  now_ += 200ms;
+  TakeBatch();
+  for (int count = 0; count < 2000; ++count) ASSERT_TRUE(TrySendPacket(kTenant)) << count;
+  for (; !issuer_.queue().IsEmpty(); now_ += 500us) TakeBatch();
+  EXPECT_EQ(issuer_.total_refusal_count(), 0);
+}
+
 TEST_F(CreditIssuerTest, PacketThatHasWaitedTooLongIsRefused) {
   ASSERT_TRUE(TrySendPacket(kTenant));
   now_ += 700ms;
