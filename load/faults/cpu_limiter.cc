@@ -113,12 +113,19 @@ void RunPeriods(std::vector<TracedWorker>& workers, Duration quota, Duration per
                 Time end_time) {
   // A stop takes effect late, so each period makes up for what the earlier ones used or left.
   Duration balance{};
+  // If this thread is delayed while the workers run, they owe many quotas. A stop for all of those
+  // would be a pause, which is another fault, so they repay that debt gradually.
+  const Duration min_balance = -4 * quota;
+  Duration deferred_debt{};
   Duration used_time = ReadTotalCpuTime(workers);
   for (Time start = os::ReadClock(); start < end_time; start += period) {
     if (!std::ranges::all_of(workers, &TracedWorker::TryStop)) return;
     std::this_thread::sleep_for(start + period - os::ReadClock());
     const Duration previous_time = std::exchange(used_time, ReadTotalCpuTime(workers));
     balance = std::min({balance + quota - (used_time - previous_time), 2 * quota, period});
+    const Duration repayment = std::min({deferred_debt, quota / 4, balance - min_balance});
+    deferred_debt -= repayment;
+    balance -= repayment;
     if (balance <= 0s) continue;
     std::ranges::for_each(workers, &TracedWorker::Continue);
     std::this_thread::sleep_for(balance);
