@@ -126,6 +126,20 @@ TEST(SlowWorkerTest, IterationsLongerThanTheHeartbeatTimeoutChangeNoRouteAndNoOw
   for (const Flow& flow : sim.traffic().flows()) EXPECT_EQ(flow.undelivered_count, 0);
 }
 
+TEST(SlowWorkerTest, WorkerKeepsItsSlicesWhileItProcessesOneLongRead) {
+  Scenario sim({.shard_count = 3});
+  sim.RunFor(1s);
+  const Node owner = sim.GetOwner(kSlice);
+  const Epoch epoch = sim.GetSlice(kSlice).epoch;
+  Worker& worker = sim.cluster().GetWorker(owner);
+  worker.SetIterationDuration(600ms);
+  for (int count = 0; count < 25; ++count) {
+    sim.RunFor(20ms);
+    sim.cluster().GetCore<shard::ShardWorker>(owner).Receive(worker.ReadClock(), {});
+  }
+  EXPECT_EQ(sim.GetSlice(kSlice).epoch, epoch);
+}
+
 TEST(SlowWorkerTest, OwnerReturnsToItsPreferredBuddyOnlyOnceItIsOnTime) {
   Scenario sim({.shard_count = 3});
   sim.RunFor(1s);

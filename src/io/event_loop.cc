@@ -19,6 +19,8 @@ namespace {
 // detector's timeout, so a stalled process cannot mistake its own stall for a peer's silence.
 constexpr Duration kReadinessLifetime = 8ms;
 constexpr Duration kMaxSleep = 1h;
+// One read can return megabytes. A core that is slow to process them must see the time pass.
+constexpr size_t kDatagramsPerClockReading = 8;
 
 }  // namespace
 
@@ -134,7 +136,11 @@ std::span<const epoll_event> EventLoop::CollectEvents(bool may_sleep) {
 
 InputState EventLoop::ReadSocket(NodeCore& core, const UdpSocket& socket, SocketIndex index) {
   const InputState state = receive_batch_.ReadSocket(socket, index);
-  core.Receive(os::ReadClock(), receive_batch_.GetDatagrams());
+  for (std::span<const Datagram> rest = receive_batch_.GetDatagrams(); !rest.empty();) {
+    const size_t count = std::min(rest.size(), kDatagramsPerClockReading);
+    core.Receive(os::ReadClock(), rest.first(count));
+    rest = rest.subspan(count);
+  }
   return state;
 }
 

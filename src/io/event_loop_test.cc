@@ -11,8 +11,9 @@ namespace shardnat::io {
 namespace {
 
 struct RecordingCore final : NodeCore {
-  void Receive(Time /*now*/, std::span<const Datagram> datagrams) override {
+  void Receive(Time now, std::span<const Datagram> datagrams) override {
     datagram_count += datagrams.size();
+    receive_times.push_back(now);
   }
   Time Poll(Time now, InputState input_state) override {
     poll_times.push_back(now);
@@ -22,6 +23,7 @@ struct RecordingCore final : NodeCore {
 
   Time timer = kNever;
   size_t datagram_count = 0;
+  std::vector<Time> receive_times;
   std::vector<Time> poll_times;
   InputState last_input_state = InputState::kBacklogged;
 };
@@ -67,6 +69,18 @@ TEST_F(EventLoopTest, PassesDatagramsToTheirOwnCore) {
   transport->Send({&train, 1});
   while (other.datagram_count + core_.datagram_count == 0) loop_->RunIteration(kNever);
   EXPECT_EQ(other.datagram_count, 1);
+}
+
+TEST_F(EventLoopTest, CoreSeesTheTimePassWithinOneRead) {
+  constexpr size_t kDatagramCount = 20;
+  const auto transport = UdpTransport::Open({{Ipv4Address::FromOctets(127, 0, 0, 1)}}).value();
+  ASSERT_TRUE(loop_->AddTransport(core_id_, *transport).ok());
+  const std::string bytes(kDatagramCount, 'x');
+  const DatagramTrain train = {transport->GetSockets()[0].GetLocalEndpoint(), SocketIndex::kPrimary,
+                               1, AsBytes(bytes)};
+  transport->Send({&train, 1});
+  while (core_.datagram_count < kDatagramCount) loop_->RunIteration(kNever);
+  EXPECT_LT(core_.receive_times.front(), core_.receive_times.back());
 }
 
 TEST_F(EventLoopTest, StallAfterReadingIsNotReportedAsDrained) {

@@ -47,6 +47,7 @@ absl::Status ShardWorker::Resume(Time now, std::span<const SavedHostedSlice> sli
 
 void ShardWorker::Receive(Time now, std::span<const Datagram> datagrams) {
   context_.now = now;
+  SendHeartbeatsDuringLongInput();
   for (const Datagram& datagram : datagrams) {
     if (tunnel::IsTunnelDatagram(datagram.bytes)) {
       context_.data_path.ReceiveDatagram(now, datagram);
@@ -54,6 +55,16 @@ void ShardWorker::Receive(Time now, std::span<const Datagram> datagrams) {
       context_.links.Receive(now, {&datagram, 1});
     }
   }
+}
+
+void ShardWorker::SendHeartbeatsDuringLongInput() {
+  const Time now = context_.now;
+  silent_input_start_time_ = std::min(silent_input_start_time_, now);
+  if (now - silent_input_start_time_ < context_.config.link.shard_heartbeat.GetTimeout() / 2)
+    return;
+  silent_input_start_time_ = now;
+  context_.data_path.ReportProgress(now, context_.links.GetWorkerSlowdown(now));
+  context_.links.SendHeartbeats(now);
 }
 
 void ShardWorker::ReceiveFromFastPath(Time now, absl::FunctionRef<void(Time, DataPath&)> read) {
@@ -330,6 +341,7 @@ Time ShardWorker::RunSliceTimers(InputState input_state) {
 
 Time ShardWorker::Poll(Time now, InputState input_state) {
   context_.now = now;
+  silent_input_start_time_ = kNever;
   context_.links.RunTimers(now, input_state);
   const int slowdown = context_.links.GetWorkerSlowdown(now);
   context_.data_path.ReportProgress(now, slowdown);

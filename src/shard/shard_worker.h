@@ -93,6 +93,9 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler, private Da
   void RecordForks(const store::ClusterState& state);
   // Returns whether the tenants or rules of the cluster state had to be replaced.
   bool AdoptNewestTenants();
+  // A worker that still works through its input is late, not silent. A whole poll would delay that
+  // input further, and take the peers whose datagrams are unread for silent.
+  void SendHeartbeatsDuringLongInput();
   void DistributeClusterChange();
   // For input whose slice is removed or not hosted. Restarts the lookup of an outbound packet on a
   // slice of the map if CanRestartLookup(), and otherwise counts a drop.
@@ -119,7 +122,8 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler, private Da
   std::function<bool(Time now)> is_poll_over_budget_ = [](Time) { return false; };
   Time control_time_ = Time::min();  // Of the next control step.
   Time last_control_time_;
-  SliceId first_timer_slice_{};  // Where the next RunSliceTimers() starts.
+  Time silent_input_start_time_ = kNever;  // Of the first Receive() since a poll or a heartbeat.
+  SliceId first_timer_slice_{};            // Where the next RunSliceTimers() starts.
 };
 
 }  // namespace shardnat::shard

@@ -93,15 +93,27 @@ void LinkSet::RunTimers(Time now, InputState input_state) {
   }
 }
 
-Time LinkSet::Flush(Time now) {
+void LinkSet::SendHeartbeats(Time now) {
   AdvanceTime(now);
-  trains_.clear();
-  for (Link* link : context_.links_with_deferred_frames) {
-    if (link->flush_deadline_ <= now) link->QueueHeartbeat();
+  for (auto& [peer, link] : links_) {
+    if (link.IsUp()) link.QueueHeartbeat();
   }
+  SendQueuedDatagrams();
+}
+
+void LinkSet::SendQueuedDatagrams() {
+  trains_.clear();
   for (Link* link : context_.links_to_flush) link->Flush(trains_);
   context_.links_to_flush.clear();
   if (!trains_.empty()) context_.sender.Send(trains_);
+}
+
+Time LinkSet::Flush(Time now) {
+  AdvanceTime(now);
+  for (Link* link : context_.links_with_deferred_frames) {
+    if (link->flush_deadline_ <= now) link->QueueHeartbeat();
+  }
+  SendQueuedDatagrams();
 
   Time deadline = std::max(now, next_timer_time_);
   for (const Link* link : context_.links_with_deferred_frames) {

@@ -51,11 +51,14 @@ class LinkSet {
   void Receive(Time now, std::span<const Datagram> datagrams);
   // Queues heartbeats and detects failures.
   void RunTimers(Time now, InputState input_state);
+  // Sends a datagram on every link that is up. It detects no failure, and the worker stays late.
+  void SendHeartbeats(Time now);
   // Sends everything queued. Returns the time at which RunTimers() is due.
   Time Flush(Time now);
 
  private:
   void AdvanceTime(Time now);
+  void SendQueuedDatagrams();
   Link& FindOrCreateLink(PeerId peer, Endpoint endpoint);
   void ReceiveDatagram(const Datagram& datagram);
   void ReceiveRejection(const Datagram& datagram);
