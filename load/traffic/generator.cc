@@ -9,6 +9,8 @@ namespace {
 
 // The end of the audit phase, or half of a short one, is reserved for retransmissions.
 constexpr Micros kAuditRetransmissionTime = 5s;
+// A flow that connects during the audit phase is audited at least this long before the run ends.
+constexpr Micros kAuditAnswerTime = 100ms;
 constexpr Micros kSweepStep = 1ms;
 // The replies to this much of the schedule fit in one read of the thread's input.
 constexpr Micros kMaxScheduleStep = 2ms;
@@ -287,8 +289,13 @@ void Generator::RequestClose(Micros now, Flow& flow) {
 void Generator::AuditFlow(Micros now, Flow& flow) {
   if (flow.phase == FlowPhase::kClosing || flow.record.is_unanswered) return;
   flow.phase = FlowPhase::kOpen;  // Cancels a close that still waits for an exchange.
+  if (!flow.record.is_established) {
+    const Micros last_time = config_.workload.phases.GetEnd() - kAuditAnswerTime;
+    if (now >= last_time) return;
+    return context_.AddTimer(std::min(now + kRepeatInterval, last_time), flow,
+                             FlowTimer::Kind::kAudit);
+  }
   context_.AddTimer(now + kRepeatInterval, flow, FlowTimer::Kind::kAudit);
-  if (!flow.record.is_established) return;
   flow.is_audited = true;
   flow.record.is_audit_unanswered = true;
   SendAuditMessage(now, flow, MessageKind::kAudit, Side::kServer);

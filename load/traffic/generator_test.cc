@@ -181,6 +181,20 @@ TEST(GeneratorTest, HalfClosedFlowReceivesDataAndIsAuditedServerFirst) {
   EXPECT_TRUE(TraceFlow(flow_class, {7, 9}).record.is_audit_unanswered);
 }
 
+TEST(GeneratorTest, FlowThatConnectsDuringTheAuditIsAuditedInTimeForAnAnswer) {
+  Workload workload = CreateSmallWorkload();
+  workload.phases = {0s, 0s, 1s, 3s};
+  workload.probes.flow_count = 0;
+  workload.flow_classes = {{.arrival_rate_per_s = 500, .lifetime_s = {.location = 1000}}};
+  Micros last_audit_time{};
+  const auto filter = [&](Micros now, Side sender, uint32_t&, MutableBytes packet) {
+    if (DescribePacket(sender, DecodePacket(packet).fields) == "<A") last_audit_time = now;
+    return now >= 3s;
+  };
+  RunAgainstModelGateway(workload, {.filter_packet = filter});
+  EXPECT_NEAR(ToSeconds(last_audit_time), 3.9, 0.01);
+}
+
 TEST(GeneratorTest, UdpRequestIsRepeatedUntilItIsAnswered) {
   const FlowTrace trace =
       TraceFlow({.is_udp = true, .request = {1, 60, 60}, .response = {1, 80, 80}}, {0, 2});
