@@ -58,7 +58,7 @@ def test_three_times_the_capacity_and_a_crash_only_refuse_the_excess(tmp_path):
     timeline = run["timeline"]
     print(f"capacity {capacity}", json.dumps(run))
     assert set(run["failed_bounds"]) <= KNOWN_ISSUE_BOUNDS, run["examples"]
-    check_promise(run["failed_bounds"] == [], run["failed_bounds"])
+    assert run["metrics"]["generator_stalled_flow_count"] == 0
 
     _, burst, crash = run["events"]
     crash_second = int(crash["start_s"])
@@ -68,6 +68,7 @@ def test_three_times_the_capacity_and_a_crash_only_refuse_the_excess(tmp_path):
     offered = [sum(counts) for counts in zip(admitted, refused)]
     assert max(offered) >= OVERLOAD_FACTOR * capacity
     assert run["gateway_counters"]["shard.refused.overload"] > 0.8 * sum(refused)
+    check_promise(run["failed_bounds"] == [], run["failed_bounds"])
 
     rate = statistics.mean(admitted[math.ceil(burst["start_s"]):crash_second])
     check_promise(rate >= 0.8 * capacity, f"{rate} of {capacity} flows/s before the crash")
