@@ -15,6 +15,16 @@ namespace shardnat {
   asm volatile("");
 }
 
+// The same for memory that the caller will write and other CPUs access. It also invalidates their
+// copies, for which the write would otherwise wait.
+[[gnu::always_inline]] inline void PrefetchForWrite(const void* address, size_t size = 1) {
+  constexpr size_t kCacheLineSize = 64;
+  for (size_t offset = 0; offset < size; offset += kCacheLineSize) {
+    // __builtin_prefetch() emits this instruction only with -mprfchw. Older CPUs ignore it.
+    asm volatile("prefetchw (%0)" : : "r"(static_cast<const char*>(address) + offset));
+  }
+}
+
 // Starts loading the element of `key` in the hash map `map`, if it has one. The search itself can
 // miss, so the CPU overlaps several calls only in a loop that does little else.
 [[gnu::always_inline]] inline void PrefetchElement(const auto& map, const auto& key) {

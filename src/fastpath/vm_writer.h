@@ -43,7 +43,7 @@ class VmWriter final : public nat::VmRegistry {
     entries_[vm_index].GetTraffic(0).CountPacket(direction, size, is_copy);
   }
   void PrefetchCounters(uint32_t vm_index) const override {
-    PrefetchRange(&entries_[vm_index].GetTraffic(0), 1);
+    PrefetchForWrite(&entries_[vm_index].GetTraffic(0));
   }
   // Returns and clears the counts of some entries. Start with `cursor` 0, and call it again until
   // that is nullopt.

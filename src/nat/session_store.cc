@@ -10,7 +10,7 @@ namespace shardnat::nat {
 namespace {
 
 // An entry is aligned to half a cache line, and so lies in exactly two.
-void PrefetchEntry(const Session& entry) { PrefetchRange(&entry, sizeof(entry)); }
+void PrefetchEntry(const Session& entry) { PrefetchForWrite(&entry, sizeof(entry)); }
 
 }  // namespace
 
