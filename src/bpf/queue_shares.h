@@ -44,6 +44,8 @@ class alignas(64) QueueShares {
     return true;
   }
   void Discharge(QueueAccount account, uint32_t byte_count) { AddUsage(account, -byte_count); }
+  // For a prefetch.
+  const void* GetUsageAddress(QueueAccount account) { return &GetSenderUsage(account); }
 
  private:
   static constexpr int64_t kMaxGroupToFreeRatio = 3;

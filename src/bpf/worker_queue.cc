@@ -4,6 +4,7 @@
 #include <bpf/libbpf.h>
 
 #include "base/check.h"
+#include "base/prefetch.h"
 #include "os/system_error.h"
 
 namespace shardnat::bpf {
@@ -29,6 +30,8 @@ size_t WorkerQueue::ReadRecords(size_t max_count, Visitor visit) {
   remaining_count_ = max_count;
   ring_buffer__consume(reader_);
   visit_ = nullptr;
+  for (const auto& [account, byte_count] : charges_) shares_->Discharge(account, byte_count);
+  charges_.clear();
   return max_count - remaining_count_;
 }
 
@@ -52,8 +55,11 @@ int WorkerQueue::HandleRecord(void* queue, void* record, size_t size) {
   auto& self = *static_cast<WorkerQueue*>(queue);
   const auto& header = *static_cast<const RecordHeader*>(record);
   SHARDNAT_CHECK(sizeof(header) + header.size <= size);
+  if (self.shares_ != nullptr) {
+    PrefetchForWrite(self.shares_->GetUsageAddress(header.account));
+    self.charges_.emplace_back(header.account, GetChargedSize(size));
+  }
   (*self.visit_)(header, {reinterpret_cast<const uint8_t*>(&header + 1), header.size});
-  if (self.shares_ != nullptr) self.shares_->Discharge(header.account, GetChargedSize(size));
   // A negative result makes libbpf stop after this record.
   return --self.remaining_count_ == 0 ? -ECANCELED : 0;
 }

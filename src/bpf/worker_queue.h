@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include "absl/functional/function_ref.h"
@@ -54,6 +55,9 @@ class WorkerQueue {
   QueueShares* shares_ = nullptr;
   Visitor* visit_ = nullptr;  // During ReadRecords().
   size_t remaining_count_ = 0;
+  // Of the records of the current read. An atomic operation after each record would wait for that
+  // record's stores, and for a cache line that the program's CPUs write.
+  std::vector<std::pair<QueueAccount, uint32_t>> charges_;
   Batch batch_;
   std::vector<uint8_t> batch_bytes_;
 };
