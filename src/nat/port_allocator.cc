@@ -191,7 +191,10 @@ std::optional<PortIndex> PortAllocator::PrefetchChoice(const packet::FlowKey& fl
   if (!candidate) return std::nullopt;
   PrefetchState(candidate->port);
   PrefetchState(candidate->next_guess);
-  if (HasRestrictedPorts()) queue_.PrefetchEntries(candidate->port, /*count=*/2);
+  // DrawNextCandidate() has loaded the chain's head only in this state.
+  if (HasRestrictedPorts() && pool_.GetState(candidate->port) == PortState::kRestricted) {
+    queue_.PrefetchEntries(candidate->port, /*count=*/2);
+  }
   return candidate->port;
 }
 
@@ -309,7 +312,9 @@ QuarantineQueue::Position PortAllocator::EndQuarantines(Tick now, QuarantineQueu
   QuarantineQueue::Position end = begin;
   while (end < limit && GetEntryDeadline(end, quarantine) <= now) ++end;
   for (auto position = begin; position < end; ++position) {
-    PrefetchQuarantine(queue_.GetEntry(position).release.port);
+    const PortIndex port = queue_.GetEntry(position).release.port;
+    PrefetchState(port);
+    if (state == PortState::kUnrestricted) queue_.PrefetchLatest(port);  // For PopOldest().
   }
   for (auto position = begin; position < end; ++position) {
     PrefetchTenant(queue_.GetEntry(position).release.tenant);

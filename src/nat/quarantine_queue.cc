@@ -15,6 +15,9 @@ uint32_t CompressPosition(QuarantineQueue::Position position) {
 }  // namespace
 
 void QuarantineQueue::PushNewest(const PortRelease& release, uint32_t flow_fingerprint) {
+  if (const Position latest = GetLatestPosition(release.port); latest >= begin_) {
+    entries_[latest - begin_].is_superseded = 1;
+  }
   Position previous = GetHeadPosition(release.port);
   // A flow that repeatedly takes its port back must not lengthen the chain.
   if (previous >= begin_ && GetEntry(previous).release.port == release.port &&
@@ -32,6 +35,7 @@ void QuarantineQueue::PushOldest(PortRelease release) {
   if (!entries_.IsEmpty()) {
     release.release_tick = std::min(release.release_tick, entries_[0].release.release_tick);
   }
+  const bool is_superseded = FindLatest(release.port) != nullptr;
   const Position new_position = begin_ - 1;
   Position oldest = GetHeadPosition(release.port);
   if (oldest < begin_) {
@@ -40,7 +44,7 @@ void QuarantineQueue::PushOldest(PortRelease release) {
     while (GetPreviousPosition(oldest) >= begin_) oldest = GetPreviousPosition(oldest);
     entries_[oldest - begin_].previous_distance = oldest - new_position;
   }
-  entries_.PushFront({release});
+  entries_.PushFront({.release = release, .is_superseded = is_superseded});
   begin_ = new_position;
 }
 

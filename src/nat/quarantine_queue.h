@@ -45,9 +45,7 @@ class QuarantineQueue {
   Position GetHeadPosition(PortIndex port) const;
   // Returns the newest entry of `port`, or null.
   const Entry* FindLatest(PortIndex port) const;
-  bool IsLatest(Position position) const {
-    return GetLatestPosition(GetEntry(position).release.port) == position;
-  }
+  bool IsLatest(Position position) const { return GetEntry(position).is_superseded == 0; }
   bool HasServed(PortIndex port, Endpoint remote) const;
 
  private:

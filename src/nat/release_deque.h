@@ -22,9 +22,10 @@ uint32_t ComputeChecksum(const PortRelease& release);  // Never 0.
 
 struct SavedRelease {
   PortRelease release;
-  uint32_t checksum = 0;           // 0 in an unused entry.
-  uint32_t previous_distance = 0;  // Back to the chain's previous entry; 0 if there is none.
-  uint32_t flow_fingerprint = 0;   // Identifies the flow and its VM; 0 if unknown.
+  uint32_t checksum = 0;                // 0 in an unused entry.
+  uint32_t previous_distance : 31 = 0;  // Back to the chain's previous entry; 0 if there is none.
+  uint32_t is_superseded : 1 = 0;       // The port has a newer entry.
+  uint32_t flow_fingerprint = 0;        // Identifies the flow and its VM; 0 if unknown.
 };
 using ReleaseBlock = std::array<SavedRelease, sizeof(Block::body) / sizeof(SavedRelease)>;
 static_assert(sizeof(SavedRelease) == 32);
