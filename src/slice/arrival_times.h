@@ -1,6 +1,9 @@
 #pragma once
 
-#include "absl/container/btree_set.h"
+#include <functional>
+#include <queue>
+#include <vector>
+
 #include "tunnel/transit_history.h"
 
 namespace shardnat::slice {
@@ -9,15 +12,21 @@ namespace shardnat::slice {
 // earliest, because a packet may have waited elsewhere before it was added.
 class ArrivalTimes {
  public:
-  void AddPacket(const tunnel::TransitHistory& history) { times_.insert(history.arrival_time); }
+  void AddPacket(const tunnel::TransitHistory& history) { added_.push(history.arrival_time); }
   // `history` must equal that of an added packet.
   void RemovePacket(const tunnel::TransitHistory& history) {
-    times_.erase(times_.find(history.arrival_time));
+    if (history.arrival_time != added_.top()) return removed_.push(history.arrival_time);
+    added_.pop();
+    for (; !removed_.empty() && removed_.top() == added_.top(); removed_.pop()) added_.pop();
   }
-  Time GetEarliestTime() const { return times_.empty() ? kNever : *times_.begin(); }
+  Time GetEarliestTime() const { return added_.empty() ? kNever : added_.top(); }
 
  private:
-  absl::btree_multiset<Time> times_;
+  // Unlike a tree, a heap allocates nothing when it fills and empties with each batch.
+  using MinHeap = std::priority_queue<Time, std::vector<Time>, std::greater<>>;
+
+  MinHeap added_;
+  MinHeap removed_;  // They stay in `added_` until they are its earliest.
 };
 
 }  // namespace shardnat::slice

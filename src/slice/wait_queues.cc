@@ -18,6 +18,8 @@ void PrefetchNode(const auto* node) {
 }  // namespace
 
 bool WaitQueues::HasRoomFor(const TransitPacket& packet) const {
+  // No tenant uses more than all of them.
+  if (max_byte_count_ + GetChargedSize(packet) <= 2 * free_byte_count_) return true;
   const auto found = tenant_byte_counts_.find(packet.header.tenant);
   const size_t used_byte_count = found == tenant_byte_counts_.end() ? 0 : found->second;
   return used_byte_count + GetChargedSize(packet) <= free_byte_count_;
@@ -53,21 +55,19 @@ bool WaitQueues::PushPacket(Time now, QueueKey key, const TransitPacket& packet,
   return true;
 }
 
-uint32_t WaitQueues::GetCount(QueueKey key) const {
-  const auto found = queues_.find(key);
-  return found == queues_.end() ? 0 : found->second.count;
-}
-
-const WaitingPacket* WaitQueues::GetFront(QueueKey key) const {
-  const auto found = queues_.find(key);
-  return found == queues_.end() ? nullptr : found->second.front;
+void WaitQueues::EraseQueue(QueueKey key) {
+  if (key == kCreateKey) {
+    create_queue_ = {};
+  } else {
+    queues_.erase(key);
+  }
 }
 
 void WaitQueues::ReleaseAllPackets(Time now, QueueKey key, const ReleaseHandler& handle) {
-  const auto found = queues_.find(key);
-  if (found == queues_.end()) return;
-  Node* next = found->second.front;
-  queues_.erase(found);
+  const Queue* queue = FindQueue(key);
+  if (queue == nullptr) return;
+  Node* next = queue->front;
+  EraseQueue(key);
   while (next != nullptr) ReleaseOrDeferNode(now, *std::exchange(next, next->next), handle);
 }
 
@@ -114,8 +114,9 @@ void WaitQueues::ReleaseNode(Time now, Node& node, const ReleaseHandler& handle)
 }
 
 void WaitQueues::LinkNode(Node& node) {
-  ShrinkIfSparse(queues_);
-  Queue& queue = queues_[GetCurrentKey(node)];
+  const QueueKey key = GetCurrentKey(node);
+  if (key != kCreateKey) ShrinkIfSparse(queues_);
+  Queue& queue = key == kCreateKey ? create_queue_ : queues_[key];
   node.next = nullptr;
   (queue.count == 0 ? queue.front : queue.back->next) = &node;
   node.previous = std::exchange(queue.back, &node);
@@ -123,9 +124,7 @@ void WaitQueues::LinkNode(Node& node) {
 }
 
 void WaitQueues::UnlinkNode(Node& node) {
-  const auto found = queues_.find(GetCurrentKey(node));
-  SHARDNAT_CHECK(found != queues_.end());
-  Queue& queue = found->second;
+  Queue& queue = GetQueue(GetCurrentKey(node));
   if (&node == queue.front) {
     queue.front = node.next;
     PrefetchNode(queue.front);
@@ -133,13 +132,18 @@ void WaitQueues::UnlinkNode(Node& node) {
     node.previous->next = node.next;
     (node.next == nullptr ? queue.back : node.next->previous) = node.previous;
   }
-  if (--queue.count == 0) queues_.erase(found);
+  if (--queue.count == 0) EraseQueue(GetCurrentKey(node));
+}
+
+WaitQueues::Queue& WaitQueues::GetQueue(QueueKey key) {
+  const Queue* queue = FindQueue(key);
+  SHARDNAT_CHECK(queue != nullptr);
+  return const_cast<Queue&>(*queue);
 }
 
 WaitQueues::Node& WaitQueues::TakeNode(QueueKey key, QueueEnd end) {
-  const auto found = queues_.find(key);
-  SHARDNAT_CHECK(found != queues_.end());
-  Node& node = end == QueueEnd::kFront ? *found->second.front : *found->second.back;
+  const Queue& queue = GetQueue(key);
+  Node& node = end == QueueEnd::kFront ? *queue.front : *queue.back;
   UnlinkNode(node);
   return node;
 }

@@ -63,7 +63,8 @@ class WaitQueues {
   // For one iteration. A reassembled packet counts once for each fragment.
   static constexpr int kReleaseBudget = 256;
 
-  explicit WaitQueues(size_t max_byte_count) : free_byte_count_(max_byte_count) {}
+  explicit WaitQueues(size_t max_byte_count)
+      : max_byte_count_(max_byte_count), free_byte_count_(max_byte_count) {}
 
   bool HasRoomFor(const TransitPacket& packet) const;
   void PrefetchTenant(TenantId tenant) const { tenant_byte_counts_.prefetch(tenant); }
@@ -74,7 +75,10 @@ class WaitQueues {
   size_t GetTotalCount() const { return total_count_; }
   // Whether a packet waits for more than the commit of its session.
   bool HasOtherWaiters() const { return other_count_ > 0 || !deferred_tenants_.empty(); }
-  uint32_t GetCount(QueueKey key) const;
+  uint32_t GetCount(QueueKey key) const {
+    const Queue* queue = FindQueue(key);
+    return queue == nullptr ? 0 : queue->count;
+  }
   bool HasSynAwaitingAdmission(const packet::FlowKey& flow) const {
     const auto found = admission_flows_.find(flow);
     return found != admission_flows_.end() && found->second.syn_count > 0;
@@ -84,7 +88,10 @@ class WaitQueues {
     return found == admission_flow_counts_.end() ? 0 : found->second;
   }
   // These two return null if there is no packet.
-  const WaitingPacket* GetFront(QueueKey key) const;
+  const WaitingPacket* GetFront(QueueKey key) const {
+    const Queue* queue = FindQueue(key);
+    return queue == nullptr ? nullptr : queue->front;
+  }
   const WaitingPacket* GetOldest() const { return oldest_; }
   Time GetEarliestArrival() const { return arrival_times_.GetEarliestTime(); }
 
@@ -124,6 +131,7 @@ class WaitQueues {
 
  private:
   static constexpr size_t kInlineByteCount = 128;  // Enough for a SYN or a typical DNS query.
+  static constexpr QueueKey kCreateKey{WaitCause::kCreateCommit};
 
   struct Node : WaitingPacket {
     absl::InlinedVector<uint8_t, kInlineByteCount> bytes;
@@ -152,6 +160,14 @@ class WaitQueues {
   static QueueKey GetCurrentKey(const Node& node) {
     return node.is_deferred ? GetDeferredKey(node.packet.header.tenant) : node.key;
   }
+  // Returns null if the queue is empty.
+  const Queue* FindQueue(QueueKey key) const {
+    if (key == kCreateKey) return create_queue_.count > 0 ? &create_queue_ : nullptr;
+    const auto found = queues_.empty() ? queues_.end() : queues_.find(key);
+    return found == queues_.end() ? nullptr : &found->second;
+  }
+  Queue& GetQueue(QueueKey key);  // It must not be empty.
+  void EraseQueue(QueueKey key);
   void LinkNode(Node& node);
   void UnlinkNode(Node& node);
   Node& TakeNode(QueueKey key, QueueEnd end);
@@ -167,13 +183,15 @@ class WaitQueues {
   Node* oldest_ = nullptr;
   Node* newest_ = nullptr;
   ArrivalTimes arrival_times_;
-  absl::flat_hash_map<QueueKey, Queue> queues_;  // None is empty.
+  Queue create_queue_;  // Every new flow passes it, and usually no other queue exists.
+  absl::flat_hash_map<QueueKey, Queue> queues_;  // The others. None is empty.
   absl::flat_hash_map<TenantId, size_t> tenant_byte_counts_;
   absl::flat_hash_map<packet::FlowKey, WaitingFlow> admission_flows_;  // Each has a packet.
   absl::flat_hash_map<TenantId, uint32_t> admission_flow_counts_;
   absl::btree_set<TenantId> deferred_tenants_;  // Includes every tenant with a deferred packet.
   TenantId last_released_tenant_{};
   int release_budget_ = kReleaseBudget;
+  const size_t max_byte_count_;
   size_t free_byte_count_;
   size_t total_count_ = 0;
   size_t other_count_ = 0;  // Of the causes other than kCreateCommit and kSessionCommit.
