@@ -1,5 +1,7 @@
 #pragma once
 
+#include <type_traits>
+
 #include "absl/container/btree_set.h"
 #include "base/address.h"
 #include "fastpath/table_set.h"
@@ -26,21 +28,26 @@ class SliceWriter {
   // Replaces all sessions of the slice in one step.
   void ActivateTable(TableId table, bool is_complete);
   // See SliceEntry::is_complete.
-  void SetComplete(bool is_complete) { tunnel::StoreShared(entry_.is_complete, is_complete); }
+  void SetComplete(bool is_complete) { StoreIfChanged(entry_.is_complete, is_complete); }
   void SetTableCommitTime(uint64_t time_ns) {
-    tunnel::StoreShared(entry_.table_commit_time_ns, time_ns);
+    StoreIfChanged(entry_.table_commit_time_ns, time_ns);
   }
   void SetSoleHolderVersion(MapVersion version) {
-    tunnel::StoreShared(entry_.sole_holder_version, version);
+    StoreIfChanged(entry_.sole_holder_version, version);
   }
-  void SetLeaseEnd(Time time) { tunnel::StoreShared(entry_.lease_end_ns, ToNanoseconds(time)); }
-  void SetIpIdParity(bool parity) { tunnel::StoreShared(entry_.ip_id_parity, parity); }
+  void SetLeaseEnd(Time time) { StoreIfChanged(entry_.lease_end_ns, ToNanoseconds(time)); }
+  void SetIpIdParity(bool parity) { StoreIfChanged(entry_.ip_id_parity, parity); }
   // Up to 68 ms after the last packet that the fast path has translated, or nullopt if none.
   std::optional<Time> GetLastPacketTime(Time now) const {
     return nat::ToLatestTime(tunnel::LoadShared(entry_.last_packet_time), now);
   }
 
  private:
+  // Every packet reads the entry, so a store takes its cache line from all of the fast path's CPUs.
+  template <typename Field>
+  static void StoreIfChanged(Field& field, std::type_identity_t<Field> value) {
+    if (field != value) tunnel::StoreShared(field, value);
+  }
   // Returns false if the bucket of `address` has no slot that equals `expected`.
   bool TryReplaceSlot(Ipv4Address address, uint64_t expected, uint64_t replacement);
 
