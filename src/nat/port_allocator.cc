@@ -4,6 +4,7 @@
 #include <bit>
 #include <numeric>
 
+#include "absl/container/inlined_vector.h"
 #include "base/check.h"
 
 namespace shardnat::nat {
@@ -177,10 +178,7 @@ void PortAllocator::DrawNextCandidate(PortIndex port, Random& random) {
       break;
     }
   }
-  PrefetchState(candidate->next_guess);
-  if (pool_.GetState(candidate->port) != PortState::kRestricted) return;
-  queue_.PrefetchEntries(candidate->port, /*count=*/1);
-  queue_.PrefetchHeads(candidate->next_guess, PortPool::kPortsPerBlock);
+  candidate->was_restricted = pool_.GetState(candidate->port) == PortState::kRestricted;
 }
 
 std::optional<PortIndex> PortAllocator::PrefetchChoice(const packet::FlowKey& flow, VmId vm) const {
@@ -191,11 +189,17 @@ std::optional<PortIndex> PortAllocator::PrefetchChoice(const packet::FlowKey& fl
   if (!candidate) return std::nullopt;
   PrefetchState(candidate->port);
   PrefetchState(candidate->next_guess);
-  // DrawNextCandidate() has loaded the chain's head only in this state.
-  if (HasRestrictedPorts() && pool_.GetState(candidate->port) == PortState::kRestricted) {
-    queue_.PrefetchEntries(candidate->port, /*count=*/2);
+  if (candidate->was_restricted) {
+    queue_.PrefetchEntries(candidate->port, /*count=*/1);
+    queue_.PrefetchHeads(candidate->next_guess, PortPool::kPortsPerBlock);
   }
   return candidate->port;
+}
+
+void PortAllocator::PrefetchOlderRelease(PortIndex port) const {
+  if (candidates_[ports_.GetAddressIndex(port)].value_or(Candidate()).was_restricted) {
+    queue_.PrefetchEntries(port, /*count=*/2);
+  }
 }
 
 std::optional<PortIndex> PortAllocator::FindOwnPort(const packet::FlowKey& flow, VmId vm) const {
@@ -310,19 +314,19 @@ QuarantineQueue::Position PortAllocator::EndQuarantines(Tick now, QuarantineQueu
                                                         Duration quarantine, PortState state) {
   limit = std::min(limit, begin + kMaxEndedQuarantinesPerCall);
   QuarantineQueue::Position end = begin;
-  while (end < limit && GetEntryDeadline(end, quarantine) <= now) ++end;
-  for (auto position = begin; position < end; ++position) {
-    const PortIndex port = queue_.GetEntry(position).release.port;
-    PrefetchState(port);
-    if (state == PortState::kUnrestricted) queue_.PrefetchLatest(port);  // For PopOldest().
+  // Only a port's latest release decides its state.
+  absl::InlinedVector<const PortRelease*, kMaxEndedQuarantinesPerCall> releases;
+  for (; end < limit && GetEntryDeadline(end, quarantine) <= now; ++end) {
+    if (queue_.IsLatest(end)) releases.push_back(&queue_.GetEntry(end).release);
   }
-  for (auto position = begin; position < end; ++position) {
-    PrefetchTenant(queue_.GetEntry(position).release.tenant);
-  }
-  for (auto position = begin; position < end; ++position) {
-    const PortRelease& release = queue_.GetEntry(position).release;
-    if (queue_.IsLatest(position) && pool_.GetState(release.port) != PortState::kBound) {
-      ChangeState(release.port, release.tenant, release.tenant, state);
+  PrefetchEach(releases, [&](const PortRelease* release) {
+    PrefetchState(release->port);
+    if (state == PortState::kUnrestricted) queue_.PrefetchLatest(release->port);  // To pop it.
+  });
+  for (const PortRelease* release : releases) PrefetchTenant(release->tenant);
+  for (const PortRelease* release : releases) {
+    if (pool_.GetState(release->port) != PortState::kBound) {
+      ChangeState(release->port, release->tenant, release->tenant, state);
     }
   }
   return end;

@@ -98,15 +98,17 @@ class PortAllocator {
   // candidate of that address.
   void DrawNextCandidate(PortIndex port, Random& random);
 
-  // Returns the likely result of ChoosePort().
+  // The two stages before ChoosePort(). The first returns its likely result, which the second
+  // takes.
   std::optional<PortIndex> PrefetchChoice(const packet::FlowKey& flow, VmId vm) const;
+  void PrefetchOlderRelease(PortIndex port) const;
   void PrefetchTenant(TenantId tenant) const { PrefetchElement(tenant_usage_, tenant); }
   void PrefetchState(PortIndex port) const { pool_.PrefetchState(port); }
   void PrefetchQuarantine(PortIndex port) const {
     PrefetchState(port);
     queue_.PrefetchLatest(port);
   }
-  // The two stages before BindPort().
+  // The two stages before BindPort(). The second also follows PrefetchRelease().
   void PrefetchBinding(PortIndex port) const {
     HasRestrictedPorts() ? PrefetchQuarantine(port) : PrefetchState(port);
   }
@@ -156,7 +158,8 @@ class PortAllocator {
 
   struct Candidate {
     PortIndex port = 0;
-    PortIndex next_guess = 0;  // The next candidate is near it.
+    PortIndex next_guess = 0;     // The next candidate is near it.
+    bool was_restricted = false;  // Only for prefetching.
   };
 
   uint64_t GetFingerprint(const packet::FlowKey& flow, VmId vm) const {

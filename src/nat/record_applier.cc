@@ -56,13 +56,16 @@ void RecordApplier::PrefetchRecords(std::span<const Bytes> records) const {
     }
     return absl::OkStatus();
   };
-  for (Bytes bytes : records) {
+  PrefetchEach(records, [&](Bytes bytes) {
     while (!bytes.empty() && bytes[0] < kArrayFlag && DecodeRecord(bytes, add_entry).ok()) continue;
-  }
-  for (const Addition& addition : additions) table_.PrefetchVm(addition.vm);
-  for (const Addition& addition : additions) table_.ports().PrefetchTenant(addition.tenant);
-  for (const Addition& addition : additions) table_.ports().PrefetchLastRelease(addition.port);
+  });
+  for (const Addition& addition : additions) table_.pool().vms().PrefetchIndex(addition.vm);
   table_.PrefetchRemovals(removed_ids);
+  for (const Addition& addition : additions) table_.ports().PrefetchTenant(addition.tenant);
+  PrefetchEach(additions, [&](const Addition& addition) {
+    table_.PrefetchVm(addition.vm);
+    table_.ports().PrefetchLastRelease(addition.port);
+  });
 }
 
 void RecordApplier::PrefetchBinding(const Binding& binding) const {

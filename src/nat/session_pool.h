@@ -76,7 +76,7 @@ class SessionPool {
     return is_found ? entry : nullptr;
   }
   void PrefetchBucket(const IndexKey& key) const {
-    PrefetchRange(&memory_.buckets[key.GetBucketIndex(0)], 1);
+    PrefetchForWrite(&memory_.buckets[key.GetBucketIndex(0)]);
   }
 
   static void SetMode(Session& session, SessionMode mode) {

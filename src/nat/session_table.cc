@@ -187,17 +187,19 @@ void SessionTable::PrefetchRemovals(std::span<const SessionId> ids) const {
   for (const SessionId id : ids) {
     const Session* session = GetSession(id);
     if (session == nullptr) continue;
-    PrefetchRange(session, sizeof(*session));
+    PrefetchForWrite(session, sizeof(*session));
     sessions.push_back(session);
   }
-  for (const Session* session : sessions) {
-    const PortIndex port = GetPortSpace().ToIndex(session->GetPublicEndpoint());
+  PrefetchBatch<PortIndex> ports;
+  PrefetchEach(sessions, [&](const Session* session) {
+    const PortIndex port = ports.emplace_back(GetPortSpace().ToIndex(session->GetPublicEndpoint()));
     PrefetchFlow(session->GetFlow());
     PrefetchVmCount(session->vm_index);
     PrefetchEndpoint(session->GetPublicEndpoint());
     ports_.PrefetchRelease(port, session->GetFlow(), session->vm);
-  }
+  });
   for (const Session* session : sessions) ports_.PrefetchTenant(session->tenant);
+  PrefetchEach(ports, [&](PortIndex port) { ports_.PrefetchLastRelease(port); });
   if (!is_owned_) return;
   for (const Session* session : sessions) delegate_.PrefetchTenant(session->tenant);
 }

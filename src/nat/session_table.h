@@ -112,9 +112,10 @@ class SessionTable : public SessionStore {
   }
 
   // Starts loading the port that SessionLogger::Create() will probably choose.
-  void PrefetchPortChoice(const packet::FlowKey& flow, VmId vm) const {
+  std::optional<PortIndex> PrefetchPortChoice(const packet::FlowKey& flow, VmId vm) const {
     const std::optional<PortIndex> port = ports_.PrefetchChoice(flow, vm);
     if (port) PrefetchEndpoint(GetPortSpace().ToEndpoint(*port));
+    return port;
   }
   // Overlaps the cache misses of RemoveSession().
   void PrefetchRemovals(std::span<const SessionId> ids) const;

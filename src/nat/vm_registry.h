@@ -27,6 +27,7 @@ class VmRegistry {
     const auto entry = indexes_.find(vm);
     return entry != indexes_.end() ? std::optional(entry->second) : std::nullopt;
   }
+  void PrefetchIndex(VmId vm) const { indexes_.prefetch(vm); }
   // `vm_index` must have a reference.
   VmId GetVm(uint32_t vm_index) const { return usages_[vm_index - first_index_].vm; }
   uint32_t first_index() const { return first_index_; }

@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "base/bytes.h"
+#include "base/prefetch.h"
 #include "base/status.h"
 
 namespace shardnat::placement {
@@ -104,9 +105,7 @@ Bucket PlacementMap::GetBucket(TenantId tenant, Ipv4Address inside_address,
   return uint64_t{Load32(hash.data())} * bucket_count() >> 32;
 }
 
-void PlacementMap::PrefetchHome(Bucket bucket) const {
-  __builtin_prefetch(&contents_.homes[bucket]);
-}
+void PlacementMap::PrefetchHome(Bucket bucket) const { PrefetchRange(&contents_.homes[bucket], 1); }
 
 bool PlacementMap::IsHome(SliceId slice) const {
   return std::ranges::find(contents_.homes, slice) != contents_.homes.end();

@@ -3,12 +3,15 @@
 #include <algorithm>
 
 #include "base/mix_bits.h"
+#include "nat/session_table.h"
 #include "wire/records.h"
 
 namespace shardnat::shard {
 
 void CloseAckSender::QueueAcks(std::span<const tunnel::CloseAck> acks) {
-  for (const tunnel::CloseAck& ack : acks) vms_.PrefetchVm(ack.vm);
+  nat::PrefetchBatch<VmId> vms;
+  for (const tunnel::CloseAck& ack : acks) vms.push_back(ack.vm);
+  vms_.PrefetchVms(vms);
   for (const tunnel::CloseAck& ack : acks) {
     const fastpath::VmLocation location = vms_.Locate(ack.vm);
     if (location.is_known) {

@@ -10,9 +10,12 @@ namespace shardnat::shard {
 namespace {
 
 struct LikelyFlow {
+  const nat::SessionTable& GetTable() const { return slice->sessions(); }
+
   const slice::Slice* slice;
   packet::FlowKey key;
   VmId vm;
+  std::optional<nat::PortIndex> port;  // That a new flow will probably get.
 };
 
 // Calls `visit(const packet::FlowKey&)` for the TCP and UDP flows that a host's packet or close
@@ -55,29 +58,30 @@ void PrefetchDatagrams(std::span<const Bytes> datagrams, const VmDirectory& vms,
   nat::PrefetchBatch<LikelyFlow> new_flows;
   nat::PrefetchBatch<LikelyFlow> closed_flows;
   for (const Bytes datagram : datagrams) PrefetchRange(datagram.data(), 2 * nat::kCacheLineSize);
-  for (const Bytes datagram : datagrams) {
+  PrefetchEach(datagrams, [&](Bytes datagram) {
     const auto header = tunnel::ReadHeader<tunnel::AttachedHeader>(datagram);
     const slice::Slice* slice = header ? find_slice(header->hop.slice) : nullptr;
-    if (slice == nullptr) continue;
-    const VmId vm = header->attachment.vm;
-    senders.push_back(vm);
-    auto& flows = header->hop.type == tunnel::Type::kOutbound ? new_flows : closed_flows;
+    if (slice == nullptr) return;
+    const VmId vm = senders.emplace_back(header->attachment.vm);
     VisitLikelyFlows(*header, datagram, [&](const packet::FlowKey& flow) {
       slice->sessions().PrefetchFlow(flow);
-      flows.push_back({slice, flow, vm});
+      if (header->hop.type != tunnel::Type::kOutbound) {
+        return closed_flows.push_back({slice, flow, vm});
+      }
+      slice->PrefetchHome(flow);
+      new_flows.push_back({slice, flow, vm, slice->sessions().PrefetchPortChoice(flow, vm)});
     });
-  }
-  for (const VmId vm : senders) vms.PrefetchVm(vm);
-  for (const auto& [slice, flow, vm] : closed_flows) slice->sessions().PrefetchFlowSession(flow);
-  for (const auto& [slice, flow, vm] : new_flows) {
-    slice->PrefetchHome(flow);
-    slice->sessions().PrefetchPortChoice(flow, vm);
-  }
-  for (const auto& [slice, flow, vm] : new_flows) slice->sessions().PrefetchVm(vm);
-  for (const auto& [slice, flow, vm] : new_flows) slice->PrefetchTenant(flow.tenant);
-  for (const auto& [slice, flow, vm] : new_flows) {
-    slice->sessions().ports().PrefetchTenant(flow.tenant);
-  }
+  });
+  for (const LikelyFlow& flow : new_flows) flow.GetTable().pool().vms().PrefetchIndex(flow.vm);
+  vms.PrefetchVms(senders);
+  PrefetchEach(closed_flows,
+               [](const LikelyFlow& flow) { flow.GetTable().PrefetchFlowSession(flow.key); });
+  PrefetchEach(new_flows, [](const LikelyFlow& flow) {
+    flow.GetTable().PrefetchVm(flow.vm);
+    if (flow.port) flow.GetTable().ports().PrefetchOlderRelease(*flow.port);
+  });
+  for (const LikelyFlow& flow : new_flows) flow.slice->PrefetchTenant(flow.key.tenant);
+  for (const LikelyFlow& flow : new_flows) flow.GetTable().ports().PrefetchTenant(flow.key.tenant);
 }
 
 }  // namespace shardnat::shard

@@ -83,7 +83,9 @@ class HostedSlice final : private slice::SliceOutput {
   bool TryDropStalePacket(const slice::PacketHeader& header) override;
   std::vector<VmId> ListRecentlyHeardVms() const override;
   std::optional<tunnel::AttachmentMessage> FindVmLocation(VmId vm) const override;
-  void PrefetchVmLocation(VmId vm) const override { context_.data_path.vms().PrefetchVm(vm); }
+  void PrefetchVmLocations(std::span<const VmId> vms) const override {
+    context_.data_path.vms().PrefetchVms(vms);
+  }
   void AdoptVmLocation(const tunnel::AttachmentMessage& location) override;
   void SendCloseAcks(std::span<const tunnel::CloseAck> acks) override;
   void SendAnnouncementAck(const tunnel::AttachmentMessage& location) override;

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <span>
 #include <tuple>
 #include <vector>
 
@@ -36,8 +37,11 @@ class VmDirectory {
   // Not `is_known` unless the attachment's cluster key is one of keys().
   fastpath::VmLocation MakeLocation(const tunnel::AttachmentId& attachment,
                                     Ipv4Address inside_address) const;
-  // Starts loading what the other methods read for `vm`. See PrefetchElement().
-  void PrefetchVm(VmId vm) const { PrefetchElement(entries_, vm); }
+  // Starts loading what the other methods read for `vms`.
+  void PrefetchVms(std::span<const VmId> vms) const {
+    for (const VmId vm : vms) entries_.prefetch(vm);
+    for (const VmId vm : vms) PrefetchElement(entries_, vm);
+  }
   // Returns a default value if the VM has no attachment.
   fastpath::VmLocation Locate(VmId vm) const;
   // Whether the VM's location is one that the store lacks, so that other shards may not have it.

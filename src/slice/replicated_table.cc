@@ -5,7 +5,6 @@
 #include <optional>
 #include <utility>
 
-#include "absl/container/inlined_vector.h"
 #include "base/status.h"
 #include "nat/snapshot_scan.h"
 #include "slice/log_records.h"
@@ -162,14 +161,16 @@ absl::Status ReplicatedTable::ApplyToPart(Time now, Bytes bytes,
 }
 
 void ReplicatedTable::PrefetchRecords(std::span<const Bytes> records) const {
-  absl::InlinedVector<Bytes, 128> session_records;
+  nat::PrefetchBatch<Bytes> session_records;
+  nat::PrefetchBatch<VmId> vms;
   for (const Bytes record : records) {
     if (!record.empty() && record.front() < nat::kRecordTypeLimit) {
       session_records.push_back(record);
     } else if (record.size() > sizeof(VmId) && record.front() == kVmLocationRecordType) {
-      context_.output.PrefetchVmLocation(LoadUnaligned<VmId>(&record[1]));
+      vms.push_back(LoadUnaligned<VmId>(&record[1]));
     }
   }
+  context_.output.PrefetchVmLocations(vms);
   nat_.applier().PrefetchRecords(session_records);
 }
 

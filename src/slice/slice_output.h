@@ -61,8 +61,8 @@ class SliceOutput {
   }
   // The VMs for which FindVmLocation() has a send time that a delayed packet may precede.
   virtual std::vector<VmId> ListRecentlyHeardVms() const { return {}; }
-  // Starts loading what the next method reads for `vm`.
-  virtual void PrefetchVmLocation(VmId /*vm*/) const {}
+  // Starts loading what the next method reads for `vms`.
+  virtual void PrefetchVmLocations(std::span<const VmId> /*vms*/) const {}
   // Takes a location from another shard, in every role. May call Slice::HandleVmChange().
   virtual void AdoptVmLocation(const tunnel::AttachmentMessage& /*location*/) {}
   virtual void SendCloseAcks(std::span<const tunnel::CloseAck> /*acks*/) {}

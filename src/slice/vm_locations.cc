@@ -16,7 +16,7 @@ constexpr size_t kMaxVmsPerChunk = replication::kMaxRecordSize / sizeof(Attachme
 size_t WriteLocations(const SliceOutput& worker, std::span<const VmId> vms, MutableBytes output) {
   output.front() = kVmLocationRecordType;
   size_t size = 1;
-  for (const VmId vm : vms) worker.PrefetchVmLocation(vm);
+  if (vms.size() > 1) worker.PrefetchVmLocations(vms);
   for (const VmId vm : vms) {
     if (const std::optional<AttachmentMessage> location = worker.FindVmLocation(vm)) {
       SHARDNAT_CHECK(size + sizeof(*location) <= output.size());
