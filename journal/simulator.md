@@ -130,6 +130,22 @@ segments overtook that SYN. The shard dropped it as `replayed_syn`, as documente
 began a new connection, that would run on a closed session and expire. So the check was wrong. It now accepts the loss of a
 SYN that was sent after the server had an earlier one, if the handshake completed, and only as often as shards counted that reason.
 
+## Failures before 0.7.0
+
+Each was traced with the binary that had found it. Keep that binary: the trace takes a second, and another build may not repeat the seed.
+
+| Seeds | Cause | Result |
+|---|---|---|
+| 7000900085 | A reused tuple revived its ended session without the cap, if its tenant had got a dedicated address during a long lease | Flow tags removed that path. `RevivedSessionTest` |
+| 7000900950, 7000800472, 7001000057 | [A restart forgot a rule](tables-outlive-the-process.md#records-that-only-a-peer-supplied) that a peer had supplied | Fixed |
+| 4000800342 | [A stopped former replica](routes-last-for-the-lease.md) dropped a newer session's reply | Fixed |
+| 6000800075, 6000800132 | A former replica reset the slice, and waited for its own lease | The case that 913dc18e had fixed |
+| 6000800442 | A packet in the tick of the Create was forgotten at a handoff | The case that 4a2ecf17 had fixed |
+| 5000800314 | The network lost a notice, whose repetition came 2 s later. A restart that was scheduled before the healing then retained the ended session for 2 s | The check's 4 s now run from the last restart |
+| 1016294 | A deposed owner counted a datagram that waited for its Create, and the successor, which had that Create, delivered the copy | The [known issue](copies-start-nothing.md#still-refused-and-delivered). Not counting packets of an old pending session would cover only this variant, and hide real refusals |
+
+The binary of seeds 4000002732 and 4000000619 was gone. The first has the message of 5000800314.
+
 ## The model's size
 
 | Model with 4 shards | States | Time |
