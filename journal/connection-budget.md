@@ -49,6 +49,8 @@ Shares are of the two profiles, and instructions are for each connection. Only t
 
 A draw from one line of the bitmap is no longer exactly uniform: a port in a line with few free ones is likelier. Nobody outside the worker knows which those are.
 
+[Page walks limit a worker](page-walks.md) continues from here.
+
 ## The rig
 
 It offered 1.2 times the best rate so far, which was that before any session had ended, and measured 5 s in which the closes of that rate arrived. No port was used twice, although
