@@ -141,7 +141,8 @@ ScaleResult RunAtScale(const ScaleOptions& options) {
        .slices_per_shard = store::kDefaultSliceCount,
        .shards_per_failure_domain = options.shards_per_failure_domain,
        .bucket_count = placement::kDefaultBucketCount,
-       .announcing_host_count = std::min(options.host_count, kAttachmentsPerSecond)});
+       .announcing_host_count = std::min(options.host_count, kAttachmentsPerSecond),
+       .shard = {.replication = {.spread_buddies = options.spread_buddies}}});
   // Routers probe a new shard at the full rate until it reports its progress.
   simulation.RunFor(1200ms);
   // A host sends 2,560 announcements a second.
