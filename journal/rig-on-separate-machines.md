@@ -26,7 +26,7 @@ A power loss is injected: the switch isolates the node, and its process and XDP 
 
 ## Procedure
 
-This repeats [the full-size run](where-the-time-goes.md). It takes 9 to 10 minutes of 100 machines with 8 vCPUs, or 118 to 137 core-hours. 8 shards take 9 to 13.
+This repeats [the full-size run](where-the-time-goes.md). It takes 8 to 10 minutes of 100 machines with 8 vCPUs, or 104 to 137 core-hours. 8 shards take 9 to 13.
 
 1. Copy the stripped binary, `etcd`, `bird`, `ip`, `tc`, `ethtool` and their libraries to each machine. On each, hold `/dev/cpu_dma_latency` open with the value 0.
 2. Screen the machines: each sends a datagram to every other in each `flush_interval`, beside two busy threads. Leave out the tenth with the most steal time and the longest round trips. That missed all seven machines that had heavy steal time under the real load. With four busy threads and 1.5 GB of touched memory, it missed four.

@@ -4,55 +4,58 @@ The main job is `peak-all-faults.toml` with XDP on separate virtual machines of 
 [The rig's page](rig-on-separate-machines.md#procedure) has the procedure. Packets were cut to 60 to 100 bytes, because the network carries only 1.1 to 2.3 Gbit/s for each machine, and the busiest VMs were not put on one host.
 Heartbeats, probes and `link_health_period` were 4 to 10 times the default, for this network's round trips.
 
-**At full size the gateway carries the peak through a power loss, a pause and a partition. It collapses after the loss of a failure domain, and does not recover while the load lasts.**
-The first run (3d60c28f) had collapsed with no fault. The other two columns are d01e5621, with the same settings and the same load on each shard. Each ran once, and all were invalid: late probes, and datagrams lost between machines.
+**In the fourth run at full size, the gateway carried the peak through a power loss, a pause, a partition, the loss of a failure domain, an add and a drain, and no flow broke.** That run has not been repeated, and had the quietest machines.
+The first run (3d60c28f) had collapsed with no fault, and the second (d01e5621, like the 8 shards) and third after the loss of the domain. The fourth had the rules of 65d9ea36, but not yet the flow tags.
+All had the same settings, except that the last two had spread buddies, which had become the default. Each ran once, and all were invalid: late probes, and datagrams lost between machines.
 
 A cell with three figures has the time at which half, 90% and the last of the machines or slices had finished. A cell with two has the median and the slowest 1%. Two limits are for 8 and 64 shards.
 
-| | Limit, and how it was counted | 8 shards, 13 machines | **64 shards, 90 machines** | 64 shards, first run | Why the last were last, at 64 |
-|---|---|---|---|---|---|
-| Round trip between machines, ms | Measured without the gateway | 2; 11, idle, on like machines | About 14; 65, at the run's rate of datagrams | 11; 45. At 2.5 times that rate, 22; 100 | |
-| **Phases** | | | | | |
-| The whole job, s | 220: the load is open-loop | 240 | 346 | 412 | 46 s of setup, and 71 s to stop and check |
-| Start until protected (the last slice), s | The nodes' start: 1.2 and 2.5 | 2.9 | 14.3 | 18.4 | Waiting: `shard add` writes one transaction for each shard, in turn |
-| Hosts and VMs ready, s | Not counted | 6.9; 7.0; 7.1 | 44; 45; 46 | 74; 77; 82 | Agents start in turn for 14 s. Then etcd records 42,000 VMs in 14 s |
-| Filling the sessions, s | 30 by the schedule; 0.5 of CPU | 30.0; 30.0; 30.0 | 30.1; 30.1; 30.2 | 42.0; 42.4; 42.6 | The schedule |
-| Steady peak, flows/s | 50,000 and 400,000 | 50,000 | 399,000 from 45 to 135 s. 0.18% of the packets and 2.1% of the first ones were lost | 398,000 until 45 s, then 30,000 to 130,000 | Slower machines: three generators' and a router's lost 1.3 to 2.1 vCPUs to steal time |
-| No fault: a slice's longest stall in 1 s, ms | The network's jitter | 20; 22; 26 | 130; 390; 700 | 63; 13,200; 14,000 | The same. This is the control for the rows below |
-| Power loss: traffic resumes, ms | 70: five probes of 10, and a round trip | 81; 87; 87 | 170; 420; 420 | 270; 590; 590 | Within the control |
-| Admission resumes, ms | 320: 240 to detect, two swaps of 20, and 240,000 sessions of 41 bytes at 1.8 Gbit/s | 930; 980; 980 | **1,050; 2,180; 2,180** | 1,640; 3,230; 3,650 | Waiting for the snapshot's acks. The last were the slices that had lost their buddy |
-| Two copies again, ms | 320 | 930; 1,040; 1,040 | 2,340; 2,830; 2,830 | 40,000; 60,000; never | The same. Sampled every 100 ms |
-| Pause: traffic; admission; two copies (the last slice), ms | 70; 320; 320 | 23; 1,690; 1,930 | 300; 3,370; 4,540 | 7,600; never; never | The same |
-| Partition of 5 s: the same | The cut's 5,000, for the isolated owner | 30; 5,050; 21,600 | 650; 4,970; 36,700 | 4,700; 6,050; never | The fault. "Two copies" is the next change of replicas, which an isolated owner does not need |
-| Failure domain (2 and 8 shards): traffic resumes, ms | 70 | 91; 98; 98 | 210; 670; 850 | 830; 3,100; 3,300 | Within the control |
-| Admission resumes, ms | 320 | 980; 1,120; 1,190 | **2,300; 4,700; 6,400** | 4,400; never; never | More work: both shards of four machines doubled their load. [The collapse](#the-collapses) followed |
-| Two copies again, ms | 320 | 1,100; 1,390; 1,490 | 4,200; 13,400; 18,500 | 33,000; never; never | The same |
-| Audit, packets' delay in ms | 18 and 36 | 23; 45 | 262; 2,030 | 655; 2,750 | In the collapse. The sweep takes 10 s by the schedule |
-| **Requests in the steady window, ms** | A hop is half a round trip and half a `flush_interval`: 6 and 12 | 45 to 60 s | 45 to 60 s | 34 to 44 s | |
-| First packet | Five hops: 30 and 60 | 41; 78 | 61; 1,110 | 57; 6,550 | A lost SYN waits 1 s |
-| Established packet | Three hops: 18 and 36 | 27; 57 | 35; 1,050 | 33; 295 | Probably the queues of the slower machines |
-| A probe's longest stall in 1 s | 0 | 13; 22 | 39; 390 | 32; 12,700 (from 45 s) | The same |
-| A first packet waits for the buddy's ack (mean) | Two hops: 12 and 24 | 15 | 31 | 25 | Pending sessions divided by the rate. 0.01% were refused for lack of a credit, and none waits for etcd |
-| **CPUs in the steady window** | From the limits of one core | | | | |
-| All shards | 0.71 us a packet and 2.7 us a connection: 0.64 and 5.3 | 2.7 | **43** | 39.5 | 4.2 and 8.2 times the limit |
-| Of which XDP | 0.5 and 4.2 | 1.06 | 13.9 | 13.0 | 1.5 and 2.3 us a packet. The session lookup was the largest part in the first run |
-| Of which workers, user; system | 0.14 and 1.1 | 0.79; 0.66 | 15.3; 9.5 | 12.3; 11.3 | **29 and 62 us a connection.** The first run's profile had no function above 4% |
-| All routers | 0.85 us a packet: 0.6 and 5.1 | 0.48 | 7.8 | 6.3 | Within twice the limit, but without the driver |
-| **Shares of a shard's machine, %** | | | | | |
-| Computing: workers; XDP; other threads | | 4.5; 3.3; 0.4 | 9.7; 5.4; 1.6 | 9.2; 5.1; 1.1 | The busiest shards had 1.6 times the work, after false takeovers |
-| Sending: overlay; the machines' own tunnels | | 11; 2 | 14; 7 | 12; 7 | About 6 us for each frame that the overlay injects |
-| Disk; steal | | Under 0.1; 2 | Under 0.1; 6 | Under 0.1; 6 | |
-| Waiting: idle | | 77 | 56 | 59 | |
-| A worker: running; waiting for a CPU; idle | | 18; 0.5; 81 | 39; 3; 58 | 37; 4; 59 | A worker never blocks on an ack or on etcd |
+| | Limit, and how it was counted | 8 shards, 13 machines | **64 shards, 90 machines: the fourth run** | The second run | The first run | Why the last were last, in the fourth |
+|---|---|---|---|---|---|---|
+| Round trip between machines, ms | Measured without the gateway | 2; 11, idle, on like machines | About 12 at the median, at the run's rate of datagrams | About 14; 65, at the run's rate of datagrams | 11; 45. At 2.5 times that rate, 22; 100 | |
+| **Phases** | | | | | | |
+| The whole job, s | 220: the load is open-loop | 240 | 325 | 346 | 412 | 47 s of setup, and 52 s to stop and check |
+| Start until protected (the last slice), s | The nodes' start: 1.2 and 2.5 | 2.9 | 15.4 | 14.3 | 18.4 | Waiting: `shard add` writes one transaction for each shard, in turn |
+| Hosts and VMs ready, s | Not counted | 6.9; 7.0; 7.1 | 45; 46; 47 | 44; 45; 46 | 74; 77; 82 | Agents start in turn for 15 s. Then etcd records 42,000 VMs in 13 s |
+| Filling the sessions, s | 30 by the schedule; 0.5 of CPU | 30.0; 30.0; 30.0 | 30.1; 30.1; 30.2 | 30.1; 30.1; 30.2 | 42.0; 42.4; 42.6 | The schedule |
+| Steady peak, flows/s | 50,000 and 400,000 | 50,000 | **400,000 until the end.** Outside the faults, 0.009% of the packets and 0.02% of the first ones were lost | 399,000 from 45 to 135 s. 0.18% of the packets and 2.1% of the first ones were lost | 398,000 until 45 s, then 30,000 to 130,000 | Slower machines: that of shards 0 and 1 stalled from 55 s on, and a router's at 158 s |
+| No fault: a slice's longest stall in 1 s, ms | The network's jitter | 20; 22; 26 | 41; 68; 122 | 130; 390; 700 | 63; 13,200; 14,000 | A slower machine. This is the control for the rows below |
+| Power loss: traffic resumes, ms | 70: five probes of 10, and a round trip | 81; 87; 87 | 126; 327; 327 | 170; 420; 420 | 270; 590; 590 | A generator's machine stalled for 0.6 s in that window |
+| Admission resumes, ms | 320: 240 to detect, two swaps of 20, and 240,000 sessions of 41 bytes at 1.8 Gbit/s | 930; 980; 980 | **1,240; 2,680; 2,680** | 1,050; 2,180; 2,180 | 1,640; 3,230; 3,650 | Waiting for the snapshot's acks |
+| Two copies again, ms | 320 | 930; 1,040; 1,040 | 1,540; 2,730; 2,730 | 2,340; 2,830; 2,830 | 40,000; 60,000; never | The same. Sampled every 100 ms |
+| Pause: traffic; admission; two copies (the last slice), ms | 70; 320; 320 | 23; 1,690; 1,930 | 86; 2,200; 2,230 | 300; 3,370; 4,540 | 7,600; never; never | The same |
+| Partition of 5 s: the same | The cut's 5,000, for the isolated owner | 30; 5,050; 21,600 | 40; 5,040; 22,300 | 650; 4,970; 36,700 | 4,700; 6,050; never | The fault. "Two copies" is the next change of replicas, which an isolated owner does not need |
+| Failure domain (2 and 8 shards): traffic resumes, ms | 70 | 91; 98; 98 | 125; 164; 169 | 210; 670; 850 | 830; 3,100; 3,300 | Near the control |
+| Admission resumes, ms | 320 | 980; 1,120; 1,190 | **1,370; 2,060; 2,860** | 2,300; 4,700; 6,400 | 4,400; never; never | Waiting for the snapshots' acks. The last had a replica on the control's slowest machine |
+| Two copies again, ms | 320 | 1,100; 1,390; 1,490 | 1,800; 2,600; 3,020 | 4,200; 13,400; 18,500 | 33,000; never; never | The same |
+| Audit, packets' delay in ms | 18 and 36 | 23; 45 | 25; 49 | 262; 2,030 | 655; 2,750 | The sweep takes 10 s by the schedule |
+| **Requests in the steady window, ms** | A hop is half a round trip and half a `flush_interval`: 6 and 12 | 45 to 60 s | 45 to 60 s | 45 to 60 s | 34 to 44 s | |
+| First packet | Five hops: 30 and 60 | 41; 78 | 47; 147 | 61; 1,110 | 57; 6,550 | The stalling machine of shards 0 and 1 |
+| Established packet | Three hops: 18 and 36 | 27; 57 | 28; 82 | 35; 1,050 | 33; 295 | Probably the same |
+| A probe's longest stall in 1 s | 0 | 13; 22 | 24; 96 | 39; 390 | 32; 12,700 (from 45 s) | The same |
+| A first packet waits for the buddy's ack (mean) | Two hops: 12 and 24 | 15 | 20 | 31 | 25 | Pending sessions divided by the rate. 0.03% were refused as `overload`, and none waits for etcd |
+| **CPUs in the steady window** | From the limits of one core | | | | | |
+| All shards | 0.71 us a packet and 2.7 us a connection: 0.64 and 5.3 | 2.7 | **34** | 43 | 39.5 | 4.2 and 6.4 times the limit |
+| Of which XDP | 0.5 and 4.2 | 1.06 | 11.2 | 13.9 | 13.0 | 1.5 and 2.0 us a packet. The session lookup was the largest part in the first run |
+| Of which workers, user; system | 0.14 and 1.1 | 0.79; 0.66 | 10.8; 9.5 | 15.3; 9.5 | 12.3; 11.3 | **29 and 51 us a connection.** No function has over 4% of a profile |
+| All routers | 0.85 us a packet: 0.6 and 5.1 | 0.48 | 5.5 | 7.8 | 6.3 | Within twice the limit, but without the driver |
+| **Shares of a shard's machine, %** | | | | | | |
+| Computing: workers; XDP; other threads | | 4.5; 3.3; 0.4 | 7.9; 4.4; 1.0 | 9.7; 5.4; 1.6 | 9.2; 5.1; 1.1 | The busiest shard had 1.08 times the median's packets |
+| Sending: overlay; the machines' own tunnels | | 11; 2 | 14; 7 | 14; 7 | 12; 7 | About 6 us for each frame that the overlay injects |
+| Disk; steal | | Under 0.1; 2 | Under 0.1; 5 | Under 0.1; 6 | Under 0.1; 6 | |
+| Waiting: idle | | 77 | 62 | 56 | 59 | |
+| A worker: running; waiting for a CPU; idle | | 18; 0.5; 81 | 32; 2; 66 | 39; 3; 58 | 37; 4; 59 | A worker never blocks on an ack or on etcd |
 
 An earlier run with 8 shards had the first run's build, default timeouts and a `flush_interval` of 4 ms. A first packet took 24; 61 ms, and an established one 14; 29. At the power loss traffic resumed in 34 ms and admission in 1,030, against a limit of 130.
 A connection cost 53 us. It collapsed after the loss of two shards, when the overlay's threads saturated.
 
 ## What stands in the way
 
-1. **The collapse**, below. It is a fault of coordination: the machines of shards were over half idle before it.
-2. **Snapshots.** Admission stops for 3 to 20 times its limit, and every false takeover pays that too.
-3. **CPU for a packet is 92% higher with 64 shards than with 8** (8.6 against 4.5 us on shards and routers), and the goal is 25%. The two clusters were different machines: the overlay's fixed work also cost 35% more, and XDP 57%. The rest is in the workers, and is not traced.
+1. **Snapshots.** Admission stops for 4 to 9 times its limit. A stream has a fixed window of segments, so the round trip sets its rate.
+2. **No margin is known.** The routers' machines send 340 Mbit/s, and the third run was congested at 700. The generator's retransmission timeout ignores the gateway's delay, so above about 200 ms it adds 40% to the packets, which real TCP would not.
+3. **CPU for a packet is 53% higher with 64 shards than with 8** (6.9 against 4.5 us on shards and routers, with an older build for 8), and the goal is 25%. It was 92% in the second run, so much of that was false failures and slower machines.
+   The second run's profiles show the rest in state that grows with the cluster and no longer fits the caches: `VmDirectory::SearchEntry` had 7 times the samples with 8 times the VMs, and `HostMonitor::FindOrAddHost` over 3 times.
+   A router sends 3 times the probes for the same packets, and spread buddies have since doubled a shard's control datagrams, to 6,600 a second.
 
 ## The collapses
 
@@ -71,13 +74,27 @@ The second run had all these changes, so their separate gains are unknown. Route
 
 After the loss of 8 shards at 135 s, the slices without a buddy refused SYNs, whose retransmissions and the copies raised the network's load from 29 to 47 Gbit/s. The median delay passed 200 ms, so most paths were slow again.
 About 10 handoffs a second then timed out into takeovers, and up to 300 snapshots started each second. 40,000 to 130,000 flows a second were admitted until the load ended.
-The next things to try: no handoff while most paths are slow, and `failover.spread_buddies`, which doubles no machine's load.
+
+The third run had [the rules against that](saturated-network.md#the-collapse-at-full-size). Slices stayed admitting, but the network stayed congested, because [hosts' probes](limits-of-scale.md#hosts-probes-in-a-congestion) grew elevenfold. The fourth had those bounded too.
+
+| After the loss of the domain | Second run | Third | Fourth |
+|---|---|---|---|
+| Machines in use with over 1 vCPU of steal time in the screening | Not kept | 4 | 0 |
+| New sessions a second, from 10 s after it | 67,000 to 290,000 | 318,000 to 430,000 | 403,000 |
+| Routers' copies a second, at most | 1.7M | 890,000 | 112,000 |
+| Hosts' probes a second, at most | 1.3M | 3.8M | 214,000 |
+| A router's machine sends, Mbit/s (the median, at most) | 740 | 810 | 360 |
+| Handoffs that became takeovers, in the whole run | Over 800 | 54 | 1 |
+| Owner changes, in the whole run | 1,048 | 440 | 89 |
+| Lost packets, in the whole run | 32M | 20M | 53,000 |
+
+The fourth run also had better machines, so it does not separate their effect from that of the probes. The third and fourth took 112 and 104 core-hours.
 
 ## Wrong answers
 
 No run had a double binding, a corrupted packet, a reset slice or a leftover session. Causes are counted among up to 20,000 examples from each part.
 
-| Finding | 8 shards, earlier | 8 shards | 64, first | 64 | Classification |
+| Finding | 8 shards, earlier | 8 shards | 64, first | 64, second | Classification |
 |---|---|---|---|---|---|
 | **Established TCP flows that got a RST** | 0 | 0 | 0 | **3** | **Lost mappings, probably of the cause [below](#an-abandoned-session-that-the-buddy-used).** Each SYN was a retransmission, and reached its server in the 0.8 to 2 s for which the slice's next owner waited in vain for the end of a handoff. The RSTs probably came 7 to 30 s later |
 | Changed endpoints | 10 | 0 | 2,355 | 0 | All were DNS queries that got no answer and were repeated. A quarter changed within the idle timeout of 10 s. The second run had the fix of a session that was deleted after a late commit, and none changed |
@@ -86,10 +103,21 @@ No run had a double binding, a corrupted packet, a reset slice or a leftover ses
 | Misdelivered packets | 0 | 0 | 1,715 | 0 | The 256 examples had no tag, which leaves only host agents' keepalives for connections that the simulated VM had forgotten. It now answers those with a RST |
 | Early reuse of a port | 0 | 0 | 1 | 0 | An unanswered DNS flow. Its packets were probably lost for 10 s, so that its session expired |
 | Admissions by an isolated shard | 0 | 0 | 1 | 0 | 1.9 s into the cut, when packets took up to 2.4 s |
-| New flows on a draining shard | 4,791 | 0 | 348 | 1,428 | Only in a collapse. Not traced |
+| New flows on a draining shard | 4,791 | 0 | 348 | 1,428 | Only in a collapse. The examples that I read from the second run are on other shards' slices, which the draining shard had inherited and could not hand over |
+
+**Neither the third nor the fourth run had a RST**, a misdelivery or an early reuse. The third had 18,904 broken flows, 15,580 lost mappings by the checker's rule, and 3,981 new flows on the draining shard.
+
+The fourth had no broken flow, and still failed five bounds of the strict tier:
+
+| Bound | Count | Cause |
+|---|---|---|
+| Lost mappings; late recoveries | 141; 183 | No endpoint changed. 138 of the 141 lost replies while one router's machine stalled, from 157 to 158.6 s. 127 got replies again, and the other 14 closed within 0.6 s |
+| Failed connects without an excuse | 5,577 | The first examples are from 66 s, when a false takeover left slices without a buddy. The others were not traced |
+| Lost first packets outside the faults | 0.02% | The first examples are on the stalling machine of shards 0 and 1 |
+| Stranded packets | 18,676 | The bound of 800 is for 8 shards with default detection |
 
 ### An abandoned session that the buddy used
 
 An owner ends a new TCP session if its commit comes too late for the SYN. If the owner then fell silent before that record arrived, the buddy translated the retransmitted SYN after 600 ms, and later applied the record. The connection got a RST.
 A buddy now translates no SYN. 1,020 seeds with random delays during a handoff did not find this. I found it by reading, after the three flows' times showed retransmissions, and `BuddyOpensNoConnectionThatItsSilentOwnerHasAbandoned` reproduces it.
-The traces do not prove that this was their cause, and no run on separate machines has had the fix.
+The traces do not prove that this was their cause. The two runs with the fix had no RST, but far fewer aborted handoffs too.
