@@ -73,7 +73,7 @@ with the long iterations.
 - **130,000 a second.** The prefetch stages are still a fifth of a saturated worker's time, most of it in the issuing loops. A connection touches eight index buckets on the two replicas,
   each on another 4 KiB page. The kernel takes 23%, and no other function has 2%. The rest of the way needs huge pages for the BPF tables, or fewer records and tables for each connection.
 - **The cost at peak.** The kernel's wakeups and sends take 39%, and [only later batches](event-loop.md#which-input-wakes-a-worker) reduce those. Skipping idle slices would save 2%.
-- **A first-packet p99 of 1 ms** was not worked on: the machine had up to 6 vCPUs of steal time, and runs of the peak gave 1.4 to 11.5 ms. One known stall is the start of a rewrite of saved records,
+- **A first-packet p99 of 1 ms** was not worked on. Before these changes `peak.toml` gave 0.92 to 1.08 ms on an idle VM. One known stall is the start of a rewrite of saved records,
   which lists and sorts every VM that the worker has heard. With 40,000 VMs that was 1.5% of the samples, in a few calls.
 
 ## Memory
