@@ -55,6 +55,6 @@ Nothing can reach a shard on the far side of a partition, and its host may be th
 
 - While a slice has no buddy, a flow whose host has lost its entry stalls, and so does a new UDP flow on an idle session. Before, both passed.
 - A UDP flow that only a former replica has served for longer than its timeout, and whose host then loses its entry, is admitted as a new one. With a lease of 10 s it would have expired.
-- UDP flows beyond a VM's share of its host's table have no tag. Two such flows on one tuple look alike to a former replica.
+- UDP flows beyond a VM's share of its host's table have no tag, so two on one tuple look alike. A replica serves them only for the confirmation timeout, as with a lease of 10 s.
 - A host's entry outlives its flow while the agent is stopped, and by up to one timeout after a move. The tuple's next UDP flow then continues the session.
 - Two flows on a tuple have the same tag with a probability of 2^-31.

@@ -253,6 +253,25 @@ TEST(FlowTagTest, MoveCopiesTheTags) {
   });
 }
 
+TEST(FlowTagTest, FlowBeyondItsVmsShareNeedsAConfirmedReplica) {
+  for (const Node lost_shard : {kShardA, kShardB}) {
+    Options options = MakeLongLeaseOptions();
+    options.vm_limits.flow_count = 1;
+    options.shard.replication.confirmation_timeout = 4s;
+    options.shard.slice.nat.timeouts.udp = 1h;
+    LeaseScenario sim(options);
+    const Flow& tagged = sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kUdp));
+    const Flow& untagged = sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kUdp));
+    sim.CutLinks({kAllShards}, {kStore});
+    sim.cluster().CrashNode(lost_shard);
+    sim.RunFor(1s);
+    EXPECT_TRUE(sim.ProbeFlow(untagged, Side::kVm));
+    sim.RunFor(4s);
+    EXPECT_FALSE(sim.ProbeFlow(untagged, Side::kVm));
+    EXPECT_TRUE(sim.ProbeFlow(tagged, Side::kVm));
+  }
+}
+
 TEST(FlowTagTest, SecondSynStallsNoConnectionWhileItsOwnerHasNoBuddy) {
   OwnershipScenario sim;
   const FlowSpec spec = sim.MakeFlowSpec();

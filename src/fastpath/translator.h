@@ -182,8 +182,10 @@ class Translator {
 
   // This replica may be deposed, and the packet's flow may have another endpoint.
   bool HasOtherFlowTag(const tunnel::AttachedHeader& header) const {
-    return !header.GetConnectionNumber().IsSet() &&
-           header.GetFlowTag() != match_.connection_number.counter_low;
+    if (header.GetConnectionNumber().IsSet()) return false;
+    const tunnel::FlowTag tag = header.GetFlowTag();
+    return tag != match_.connection_number.counter_low ||
+           (tag == tunnel::kUnknownFlowTag && !slice_.is_confirmed);
   }
 
   // A datagram that misses the table may instead belong to a session that only the worker can find.

@@ -45,7 +45,8 @@ class FastSlice {
 
   void AddPrefix(Ipv4Prefix prefix) { slice_writer_.AddPrefix(prefix); }
   // See replication::Replica::GetTranslationEndTime(). The replicas' `ip_id_parity` must differ.
-  void SetLease(Time end_time, bool ip_id_parity);
+  // From `confirmation_end_time` on, only packets with a number or tag leave.
+  void SetLease(Time end_time, bool ip_id_parity, Time confirmation_end_time = kNever);
 
   // `message` is from another replica. Returns false if it is malformed.
   bool HandleMessage(Time now, store::ReplicaId sender, Bytes message, MessageSender reply);

@@ -52,6 +52,9 @@ struct PacketMarks {
     return {number, (flags & kPreviousClosedFlag) != 0, (flags & kFirstDataFlag) != 0,
             (flags & kAnsweredFlag) != 0, tag};
   }
+  constexpr bool IdentifiesFlow() const {
+    return connection_number.IsSet() || flow_tag != kUnknownFlowTag;
+  }
   constexpr uint8_t GetFlags() const {
     return (connection_number.IsSet() ? kNumberFlag : 0) |
            (is_previous_closed ? kPreviousClosedFlag : 0) | (is_first_data ? kFirstDataFlag : 0) |

@@ -90,7 +90,7 @@ class ReplicaPair : private SliceOutput, private quota::FakeLog {
   }
 
   void AdvanceTime(Duration duration) {
-    now_ += duration;
+    confirmation_time = now_ += duration;
     constexpr store::ReplicaId kPeer{};
     owner_path_.slice.Poll(now_, kPeer, [&](Bytes request) {
       buddy_path_.slice.HandleMessage(now_, kPeer, request, [&](Bytes report) {

@@ -109,6 +109,7 @@ void ScriptedReplica::PullIdleBuddysReport() {
 
 void ScriptedReplica::ReceivePacket(nat::Direction direction, PacketHeader header, Bytes packet) {
   header.slice = id_;
+  log.confirmation_time = std::max(log.confirmation_time, now - kLease / 2);
   packet::PacketBuffer copy(packet.begin(), packet.end());
   slice.HandlePacket(now, direction, header, copy);
 }
