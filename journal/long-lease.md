@@ -71,7 +71,7 @@ The model lost its sets of older leases: a wait ends every lease, and those that
 
 A buddy translates for 90% of the lease, so 15 minutes need 17. 20 minutes leave a margin, and an hour needs `70m`. The ports that a loss retains do not depend on the length, only the time for which it retains them.
 
-**The default was 20 minutes for some commits from 9e34485a, and is 10 s again.** An outside check on real processes found no double binding, misdelivery or wrong `whois` in 17 long faults with 73,000 reused ports.
+**A first default of 20 minutes, from 9e34485a, was withdrawn.** An outside check on real processes found no double binding, misdelivery or wrong `whois` in 17 long faults with 73,000 reused ports.
 But these wrong answers remained, and the first needs only one ordinary failure:
 
 | Steps, with a lease of 20 minutes | Result |
@@ -81,7 +81,7 @@ But these wrong answers remained, and the first needs only one ordinary failure:
 | Cut a shard off with one router, and `shard remove --force` it. Reuse its tuples, and crash the other router | 12 of 12 were reset, and none with 10 s |
 | In the same cut, `session delete` | It reported 46 deleted, which the former replica still forwarded 27 s later |
 
-All came from one gap: a host uses a former replica without knowing it. [Flow tags](flow-tags.md) close it.
+All came from one gap: a host uses a former replica without knowing it. [Flow tags](flow-tags.md) close it, and the default is 20 minutes again.
 
 ## Limits
 

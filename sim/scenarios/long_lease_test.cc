@@ -34,9 +34,7 @@ void ExpectFlowsToContinue(Options options, Node lost_shard, Duration duration) 
 }
 
 TEST(LongLeaseTest, FlowsContinueForFifteenMinutes) {
-  Options options;
-  options.shard.replication.lease = 20min;
-  for (const Node shard : {kShardA, kShardB}) ExpectFlowsToContinue(options, shard, 15min);
+  for (const Node shard : {kShardA, kShardB}) ExpectFlowsToContinue({}, shard, 15min);
 }
 
 TEST(LongLeaseTest, FlowsContinueForAnHourWithoutTheStoreAndEitherReplica) {

@@ -12,10 +12,8 @@ struct Settings {
 
   // An owner translates only for this long after sending a request whose answer confirmed its
   // epoch. The sessions that a silent former replica holds keep their ports for as long.
-  // Flows outlive etcd and one replica for 90% of it, so set 20min if a zone can take both. That is
-  // not the default, because a lost machine then lets old tuples keep addresses that their tenant
-  // has left, and a new deny rule can cut a flow. See journal/long-lease.md.
-  Duration lease = 10s;
+  // Flows outlive etcd and one replica for 90% of it. See journal/long-lease.md.
+  Duration lease = 20min;
   // The longest time between two confirmations of a replica's role, unless faults overlap. Failure
   // detection, renewal and idle timers derive from it, so that they do not grow with the lease.
   Duration confirmation_timeout = 10s;

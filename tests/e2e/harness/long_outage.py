@@ -9,7 +9,7 @@ from harness.waiting import wait_until
 
 LOST_SHARD = "shard-0"
 # Ports are freed one confirmation timeout, 10 s, after the return of the lease at the latest.
-SETTINGS = {"timeouts.tcp_closed": "1s", "failover.lease": "20m"}
+SETTINGS = {"timeouts.tcp_closed": "1s"}
 
 
 def count_retained_ports(cluster: Cluster) -> int:
