@@ -42,6 +42,12 @@ The stamp has it in the number's place, and with a range in the map version's, w
 Letting packets without a tag pass would have been simpler, but then a move into the former replica's partition resets the connection. Giving them only a short lease would have left them that way for life.
 An owner without a buddy changes no number, because one that is not committed stops the session's outbound packets.
 
+## Replies to a dormant session
+
+An outside check found one more wrong answer after one crash: servers of flows that had idled out revived 45 dormant sessions, and the tenant had 145 with a cap of 100.
+A reply has no tag, but the host of a flow that a former replica has served still has its entry. So the reply waits while the owner sends a reachability query, and the agent's answer has the entry's tag.
+A connection's entry outlasts its timeout, so it loses its tag then. Dropping the reply would have been simpler, and would break a live flow whose server speaks first.
+
 ## Displaced ports
 
 The old port of a rebound tuple is withheld while the lease runs. That used to be rare, so it outlasted a return, made XDP pass all unmatched replies to the worker, and did not delay a shard's drain,
@@ -57,4 +63,5 @@ Nothing can reach a shard on the far side of a partition, and its host may be th
 - A UDP flow that only a former replica has served for longer than its timeout, and whose host then loses its entry, is admitted as a new one. With a lease of 10 s it would have expired.
 - UDP flows beyond a VM's share of its host's table have no tag, so two on one tuple look alike. A replica serves them only for the confirmation timeout, as with a lease of 10 s.
 - A host's entry outlives its flow while the agent is stopped, and by up to one timeout after a move. The tuple's next UDP flow then continues the session.
+- Only the agent's direct answer has the tag. Without it, or without the entry, a dormant session passes no reply until the VM sends.
 - Two flows on a tuple have the same tag with a probability of 2^-31.

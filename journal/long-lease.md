@@ -45,7 +45,7 @@ Now the next ordinary write removes it. A write of its own follows only for a sh
 | It idles | Free at the same time as with a lease of 10 s | **Dormant** until one idle timeout after the return or the lease's end |
 | Another VM takes its tuple | Free at once | Withheld for the lease. The flow index cannot hold both sessions |
 
-Dormancy is a fourth `IdleState`, so a packet renews the session as it would an overdue one, without admission. The slice then raises its own quota, and the ledger grants less to others.
+Dormancy is a fourth `IdleState`, so a packet of its flow renews the session as it would an overdue one, without admission. The slice then raises its own quota, and the ledger grants less to others.
 A packet with another number or [tag](flow-tags.md) is a new flow and is admitted as usual.
 
 Before packets had tags, the owner could not tell a one-way UDP stream from a new flow. Letting every such packet revive the session bypassed the policy and a tenant's new addresses.

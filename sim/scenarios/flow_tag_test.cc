@@ -84,6 +84,35 @@ TEST_F(DormantTupleTest, NextFlowIsSubjectToTheCap) {
   EXPECT_EQ(sim_.ConnectFlow(spec_).refusal_count, 1);
 }
 
+TEST(FlowTagTest, FlowThatHasIdledOutRevivesNoDormantSession) {
+  for (const auto& [protocol, side] :
+       {std::pair(Protocol::kUdp, Side::kServer), std::pair(Protocol::kTcp, Side::kServer),
+        std::pair(Protocol::kTcp, Side::kVm)}) {
+    LeaseScenario sim(MakeLongLeaseOptions());
+    const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec(protocol));
+    sim.cluster().CrashNode(kShardA);
+    sim.RunFor(kShortExpiryTime);
+    EXPECT_FALSE(sim.ProbeFlow(flow, side));
+    EXPECT_EQ(sim.cluster().ListSessions(kShardB, sim.kSlice).at(0).state, "dormant");
+  }
+}
+
+TEST(FlowTagTest, ReplyRevivesTheSessionOfAFlowThatOnlyADeposedOwnerHasServed) {
+  for (const Protocol protocol : {Protocol::kUdp, Protocol::kTcp, Protocol::kIcmp}) {
+    Options options = MakeLongLeaseOptions();
+    nat::IdleTimeouts& timeouts = options.shard.slice.nat.timeouts;
+    timeouts.udp = timeouts.icmp = timeouts.tcp_established = 4s;
+    LeaseScenario sim(options);
+    const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec(protocol));
+    const Network::RuleId cut = sim.DeposeUnawareOwner();
+    sim.ExpectOutboundTraffic(flow, kShortExpiryTime);
+    ASSERT_EQ(sim.cluster().ListSessions(kShardB, sim.kSlice).at(0).state, "dormant");
+    sim.network().RemoveRule(cut);
+    sim.RunFor(1s);
+    EXPECT_TRUE(sim.AuditFlow(flow));
+  }
+}
+
 TEST(FlowTagTest, NewRuleSparesAOneWayFlowThatOnlyADeposedOwnerHasServed) {
   Options options = MakeLongLeaseOptions();
   options.shard.slice.nat.timeouts.udp = 4s;

@@ -146,13 +146,21 @@ std::optional<Time> FlowScanner::CheckEntry(Time now, FlowSnapshot& entry) {
   const Time idle_start =
       packet_time + std::min<Duration>(outages_.GetDelay(packet_time),
                                        attachment.timeouts->outage_extension_ms * 1ms);
-  const Time expiry_time = idle_start + GetIdleTimeout(*attachment.timeouts, entry.id.protocol) +
-                           (entry.id.IsTcp() || entry.notice_count != 0 ? kEntryExtension : 0s);
+  const Time idle_end = idle_start + GetIdleTimeout(*attachment.timeouts, entry.id.protocol);
+  const Time expiry_time =
+      idle_end + (entry.id.IsTcp() || entry.notice_count != 0 ? kEntryExtension : 0s);
   if (now >= expiry_time) return std::nullopt;
 
-  const Time check_time = entry.id.IsTcp()
-                              ? std::min(expiry_time, CheckProbe(now, entry, *attachment.timeouts))
-                              : expiry_time;
+  // Only the tag of a live flow may revive a dormant session.
+  if (now >= idle_end &&
+      std::exchange(entry.flow_tag, tunnel::kUnknownFlowTag) != tunnel::kUnknownFlowTag &&
+      !flows_.ReplaceEntry(entry)) {
+    return now;
+  }
+
+  const Time check_time = entry.id.IsTcp() ? std::min(now < idle_end ? idle_end : expiry_time,
+                                                      CheckProbe(now, entry, *attachment.timeouts))
+                                           : expiry_time;
   const FlowPhase phase = entry.GetPhase();
   const Duration timeout = GetNoticeTimeout(*attachment.timeouts, phase);
   if (timeout == 0s) return check_time;

@@ -147,6 +147,9 @@ void SlowPath::AnswerQuery(Time now, const AttachedVm& vm, const AgentEvent& eve
   tunnel::AttachedHeader header;
   StartHeader(host, ToNanoseconds(now), key, tunnel::Type::kOutbound, header);
   header.hop.slice = event.slice;
+  if (const std::optional<FlowSnapshot> entry = flows_.FindEntry(id)) {
+    header.SetMarks({.flow_tag = id.IsDns() ? entry->number.counter_low : entry->flow_tag});
+  }
   batch.AddDatagram(event.shard, SocketIndex::kPrimary, [&](tunnel::Buffer& buffer) {
     tunnel::AppendAttachedDatagram(tunnel::Type::kOutbound, header, key.key, answer, buffer);
   });

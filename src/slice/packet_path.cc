@@ -133,9 +133,13 @@ void PacketPath::ExecuteVerdict(Time now, PacketVerdict verdict, TransitPacket& 
       tracker_.TrackPacket(now, get_session(), packet.view, packet.direction);
       sessions_.lifetimes().RecordHostOutage(get_session(),
                                              packet::GetReachabilityDuration(packet.view));
+      renewal_waits_.HandleHostAnswer(now, packet.header.marks.flow_tag, get_session());
       return context_.activity.Add(Activity::kReachabilityQueryAnswered);
     case PacketVerdict::kAnswerExpiredTtl:
       return emitter_.AnswerExpiredTtl(now, packet);
+    case PacketVerdict::kWaitForHost:
+      emitter_.SendReachabilityQuery(get_session(), /*idle_duration=*/0s);
+      [[fallthrough]];
     case PacketVerdict::kWaitForSession:
       packet.likely_session = sessions_.GetId(get_session());
       return wait_limiter_.QueuePacket(now, {WaitCause::kSessionCommit, packet.likely_session},

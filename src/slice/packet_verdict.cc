@@ -26,7 +26,11 @@ PacketVerdict JudgeOutbound(const TransitPacket& packet, const nat::Session* ses
   if (session->status != SessionStatus::kLive) return kWaitForSession;
   SHARDNAT_CHECK(session->vm == packet.header.vm);
   if (session->has_ended) return can_open ? kAdmit : kDropForUnusableSession;
-  if (NeedsRenewalFor(*session, packet.view)) return kWaitForRenewal;
+  if (NeedsRenewalFor(*session, packet.view)) {
+    const bool has_idled_out = session->idle_state == nat::IdleState::kDormant && !can_open &&
+                               packet.header.marks.flow_tag != session->GetFlowTag();
+    return has_idled_out ? kDropForUnusableSession : kWaitForRenewal;
+  }
   if (packet.view.kind != packet::PacketKind::kIcmpError && !IsFlowConfirmed(packet, *session)) {
     return kWaitForNumber;
   }
@@ -42,7 +46,8 @@ PacketVerdict JudgeInbound(const TransitPacket& reply, const nat::Session* sessi
     return kDropForUnusableSession;
   }
   if (nat::IsTtlExpired(reply.view)) return kAnswerExpiredTtl;
-  return NeedsRenewalFor(*session, reply.view) ? kWaitForRenewal : kTranslate;
+  if (!NeedsRenewalFor(*session, reply.view)) return kTranslate;
+  return session->idle_state == nat::IdleState::kDormant ? kWaitForHost : kWaitForRenewal;
 }
 
 }  // namespace

@@ -18,6 +18,7 @@ enum class PacketVerdict : uint8_t {
   kAnswerExpiredTtl,
   kWaitForSession,  // Until it is live or gone.
   kWaitForRenewal,
+  kWaitForHost,    // Until it says that the flow of a dormant session is live.
   kWaitForNumber,  // Until a commit confirms the session for the packet's number or tag.
   kDropMalformed,
   kDropUnsupported,

@@ -171,6 +171,7 @@ TEST(PacketVerdictTest, Replies) {
                  {"ended", MakeReply(), kEnded, kDropForUnusableSession},
                  {"unreachable VM", MakeReply(), kUnreachable, kDropForUnusableSession},
                  {"expired TTL", MakeReply(/*ttl=*/1), kOverdue, kAnswerExpiredTtl},
+                 {"dormant", MakeReply(), kDormant, kWaitForHost},
                  {"overdue", MakeReply(), kOverdue, kWaitForRenewal}});
 }
 

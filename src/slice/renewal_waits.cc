@@ -14,6 +14,17 @@ void RenewalWaits::QueueForRenewal(Time now, const TransitPacket& packet, nat::S
   }
 }
 
+void RenewalWaits::HandleHostAnswer(Time now, tunnel::FlowTag tag, nat::Session& session) {
+  const QueueKey key{WaitCause::kSessionCommit, table_.sessions().GetId(session)};
+  if (tag == tunnel::kUnknownFlowTag || tag != session.GetFlowTag() || queues_.GetCount(key) == 0)
+    return;
+  if (session.idle_state == nat::IdleState::kDormant)
+    table_.nat().tracker().StartRenewal(now, session);
+  queues_.ReleaseAllPackets(now, key, [this](Time release_time, TransitPacket& packet) {
+    processor_.ProcessPacket(release_time, packet);
+  });
+}
+
 void RenewalWaits::EndCommittedWaits(Time now, replication::LogIndex commit_index) {
   while (!waits_.empty() && waits_.front().log_index <= commit_index) EndFrontWait(now);
 }
