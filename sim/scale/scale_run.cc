@@ -29,6 +29,12 @@ std::string_view GetFrameCategory(FrameType type) {
   }
 }
 
+// Without the padding that a random quarter of the probes of hosts have, and their echoes.
+size_t GetUnpaddedSize(const Message& message, Bytes body) {
+  if (GetRolePair(message) != "shard_host") return body.size();
+  return body.rend() - std::find_if(body.rbegin(), body.rend(), std::identity());
+}
+
 void CountMessage(const Message& message, CounterMap& counters) {
   if (message.channel == Channel::kWatch) ++counters["store.watch_responses"];
   if (message.channel == Channel::kStoreRequest) {
@@ -39,7 +45,7 @@ void CountMessage(const Message& message, CounterMap& counters) {
   if (frames.empty()) ++counters["heartbeats." + GetRolePair(message)];
   for (const Frame& frame : frames) {
     counters[fmt::format("bytes.{}.{}", GetFrameCategory(frame.type), GetRolePair(message))] +=
-        frame.body.size();
+        GetUnpaddedSize(message, frame.body);
   }
 }
 
@@ -141,8 +147,7 @@ ScaleResult RunAtScale(const ScaleOptions& options) {
        .slices_per_shard = store::kDefaultSliceCount,
        .shards_per_failure_domain = options.shards_per_failure_domain,
        .bucket_count = placement::kDefaultBucketCount,
-       .announcing_host_count = std::min(options.host_count, kAttachmentsPerSecond),
-       .shard = {.replication = {.spread_buddies = options.spread_buddies}}});
+       .announcing_host_count = std::min(options.host_count, kAttachmentsPerSecond)});
   // Routers probe a new shard at the full rate until it reports its progress.
   simulation.RunFor(1200ms);
   // A host sends 2,560 announcements a second.

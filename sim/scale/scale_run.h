@@ -14,7 +14,6 @@ struct ScaleOptions {
   int host_count = 20'000;
   int vms_per_host = 2;
   int shards_per_failure_domain = 8;
-  bool spread_buddies = true;
 };
 
 // Each CounterMap holds the control traffic of one phase: "heartbeats.shard_router",

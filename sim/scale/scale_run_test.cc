@@ -5,14 +5,11 @@
 namespace shardnat::sim {
 namespace {
 
-// The idle second has about eight random probes of hosts, so other buddies change its bytes by
-// chance.
 ScaleResult RunWithSize(int shard_count, int host_count) {
   ScaleResult result = RunAtScale({.shard_count = shard_count,
                                    .router_count = 2,
                                    .host_count = host_count,
-                                   .shards_per_failure_domain = 2,
-                                   .spread_buddies = false});
+                                   .shards_per_failure_domain = 2});
   EXPECT_THAT(result.violations, testing::IsEmpty());
   return result;
 }
