@@ -95,3 +95,17 @@ They were measured while the load tool's hosts sent no close notices (see `host-
 | Failed bounds: broken flows, lost mappings, owner changes | None | None |
 
 [A worker's iteration](iteration-budget.md#the-causes) has the causes and the fixes.
+
+## Refusals by a worker that had time
+
+`peak-dedicated` refused about 2,000 flows as `overload` 2 s after `add_shard`, and `peak-placement-changes` 133. Of the latter, the eight that the report lists arrived
+within 2 ms, at the end of a stall of 81 ms. The initial credits were not the cause: a worker starts with all 32,768.
+
+The limit followed the rate of a backlog's first 20 ms. One batch and a stall of 80 ms gave 120 credits, so the packets that had queued elsewhere meanwhile were refused,
+by a worker that needed milliseconds for them. The limit now falls only once a backlog has lasted 100 ms besides its longest stall.
+`BurstAfterAStallIsNotRefused` has the case.
+
+Waiting 300 ms without tracking stalls was simpler. Three times the capacity then queued 640 ms of work, and the worker had to refuse 3,552 packets itself.
+
+That an added shard stalls in its first batches is inferred. `peak-dedicated` with two shards, 40% of its load and only `add_shard` refused 771 and 648 flows
+2 to 3 s after that event before the change. The machine was too busy for a comparison: later runs of both builds were saturated before the event.

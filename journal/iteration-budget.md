@@ -115,3 +115,33 @@ The price: a pause or hang of a worker that was already late is noticed after up
 - A second cluster that measured the capacity in the same seconds passed two of eight runs. Where `shardnat load` pins workers, both clusters share the CPUs. It was not kept.
 - Control steps (14%), link datagrams (11%) and status requests (5%) remain. A control step visits every slice, and any quota or activity message starts one. A deadline for each slice is the next step.
 - At 2.5% on that machine, the shard that took over admits under 10 flows/s for each tenant, and a quiet one offers 7.5.
+
+## Each failure's cause
+
+Temporary code logged the stages of every iteration over 55 ms, the limiter's overshoots, and each refusal of a quiet tenant. Compilers kept the load average
+at 60 to 170, and **no run had an idle machine**. The same 4% of a CPU then gave 1,200 to 5,700 flows/s.
+
+| Failure | Whose | Evidence | State |
+|---|---|---|---|
+| Routes moved. The checker reports that as a recovery of 7 to 15 s | The product's | One read of a link socket took 200 to 490 ms. A profile shows tables that offers create, and snapshot chunks. Links then went down, learners were dropped, and new offers followed | Fixed: the worker sends heartbeats every 30 ms of such a read |
+| A worker was silent for 240 or 285 ms | The rig's | The limiter woke late, the worker used 7.5 or 10.5 ms, and was stopped for 25 times that | Fixed: it repays all beyond 4 quotas at a quarter of a quota in each period |
+| Flows broke in the last 0.2 s of a run | The rig's | Their first audit packet left in the run's last millisecond | Fixed: it leaves 100 ms before the end at the latest |
+| Under 80% was admitted | Mostly the rig's | The machine's speed changed between the test's two runs: 53 to 188% were admitted before the crash | Open |
+| A late status sample shows an unprotected slice, although no link failed and no buddy changed | The product's | By elimination an ack was overdue. Iterations take about 100 ms, and an ack needs one of each worker | Open |
+| Quiet tenants lose first packets for seconds after the recovery, and connects failed in three of the five runs under 2,100 flows/s | The product's | Their packets wait over 400 ms for their turns among 30 tenants, and their credits are revoked | Open |
+
+| Build | Runs | With more than the crash's 4 route changes | The most |
+|---|---|---|---|
+| Before | 7 | 5 | 44 |
+| A whole poll after 60 ms of one read | 2 | 1 | 20 |
+| Heartbeats that also ended the worker's lateness, and the limiter's repayment | 1 | 1 | 20 |
+| The same, but the worker stays late | 12 | 1 | 12 |
+
+The runs did not alternate, and the last row's machine was the busiest. The poll failed as it had before: it kept the sockets unread for over 300 ms, and the worker
+itself then took its router and its peers for silent. The heartbeats judge nobody.
+
+**What stands in the way.** The test remains an expected failure, because ten runs on an idle machine are missing, and 2 of the last 12 passed on this one. No healthy slice changed its owner in those.
+
+- An owner counts its own delay against its buddy. `IsAckOverdue()` should measure from the flush to the last read of the socket.
+- An offer creates a slice with two tables, of which a learner uses one. Creating and destroying them took 9% of the workers' time after the crash, without page faults.
+- The test takes the excess to end when the offered load, with retransmitted SYNs, falls below half of the capacity. That is about 7 s after the burst.
