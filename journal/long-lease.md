@@ -28,7 +28,7 @@ The record also states the lease in force. A holder uses the shorter of that and
 |---|---|
 | The replica still runs | It answers the owner's query once it knows of its replacement and has no lease |
 | It has restarted or rebooted | Its shard's registration has the same machine id and endpoint, **and the new process's link has come up** |
-| The same, but etcd has lost the earlier registration (seed 4000002015) | The owner remembers the machine id and endpoint of each replica that it has seen in the record |
+| The same, but etcd has lost the earlier registration | The owner remembers the machine id and endpoint of each replica that it has seen in the record |
 | It runs elsewhere now | None. The lease expires |
 
 The design asked for a boot id. That is unnecessary: a worker starts only after its program has replaced the old one and it has zeroed the old program's pinned leases, so the link proves both cases.
@@ -93,4 +93,5 @@ All came from one gap: a host uses a former replica without knowing it. [Flow ta
 - Any later return or change of owner within the lease restarts a dormant session's idle timeout.
 - If etcd fails between a proposal and its answer while the buddy works, all of the slice's sessions are retained until etcd answers or the lease ends. Its new flows are referred once the ports run out.
 - If etcd has lost a shard's previous registration, only an owner that had seen it accepts that shard's restart as a return.
+  In seed 4000002015 both replicas reboot meanwhile, so their leases of an hour must expire, and the seed fails its final wait. The fix is a digest of each replica's machine in the slice record, which shards write back.
 - If etcd loses its data and no shard writes the record back, the list is lost too, and `slice reopen` relies on the operator.
