@@ -107,5 +107,13 @@ by a worker that needed milliseconds for them. The limit now falls only once a b
 
 Waiting 300 ms without tracking stalls was simpler. Three times the capacity then queued 640 ms of work, and the worker had to refuse 3,552 packets itself.
 
-That an added shard stalls in its first batches is inferred. `peak-dedicated` with two shards, 40% of its load and only `add_shard` refused 771 and 648 flows
-2 to 3 s after that event before the change. The machine was too busy for a comparison: later runs of both builds were saturated before the event.
+**That did not end the refusals after `add_shard`.** I had assumed that the added shard stalls. `peak-dedicated` with two shards, 30 or 40% of its load and only that event
+reproduces them in 15 s of traffic. On a busy machine, the runs without earlier refusals refused 648, 771 and 0 flows before the change, and 72, 172 and 1,528 after it,
+1 to 3 s after the event began. In four other runs, of both builds, the workers were saturated for most of the time.
+
+The last run was traced. One worker refused credits for 0.4 s, from 1.1 s after the added shard's start, and no iteration took 55 ms. So it had a lasting backlog, not a stall.
+Its cause is unknown. Two candidates:
+
+- The added shard meets thousands of tenants and VMs at once. With a control step in each iteration, a batch of 32 may be fewer than arrive meanwhile.
+  These builds took one batch in an iteration.
+- A lookup from a stale host's former home borrows a credit. An iteration processes up to 256 of those but returns 8 or 32 credits, so the measured rate is too low.
