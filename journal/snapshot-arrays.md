@@ -87,3 +87,26 @@ It was 1,030 and 1,041 in two runs of the final code, and the increase is not tr
 | Released ports, and other maps | 15 |
 
 The goal needs an index that grows, which needs a rehash under XDP's readers.
+
+## Later timelines
+
+These come from the logs of runs with up to 7 vCPUs of steal time, and nothing was changed for them. Six crashes and pauses of `peak-fault-kinds.toml`, in ms after the fault:
+
+| Step | Ends at | Limit |
+|---|---|---|
+| Takeover | 95 to 100 | 95, by the settings |
+| Slices that lost their buddy have another | 117 to 171 | About 90: four snapshots of idle slices with 35,000 sessions took 27 |
+| Slices that were taken over have one | 151 to 225 | About 125 |
+| The first packet that waited longest leaves | 246, which was 41 after that fault's last slice | 1 after it, in the simulator |
+
+- **The sender is probably the limit, and not the learner.** Its four snapshots often end together, and later on the shard whose load has doubled. `failover.spread_buddies` would leave it one.
+- **A capped tenant's flows can wait for the last slice.** A new ledger grants only once every slice has reported, and a new owner reports only once it has a buddy.
+  I suspected paced retransmissions for the 41 ms, but a scenario with 340 capped tenants and one late learner admitted within 1 ms. So it is probably CPU time, and was not profiled.
+
+**The late learner of `large-shard.toml`.** In two runs with four workers on an idle VM, two copies took 1.41 s, and 8,350 and 8,971 packets were refused.
+Six of the eight large slices had a buddy after 0.73 s. In both runs the link to one of the learner's workers timed out 70 to 160 ms into the snapshots, and was back within 6 ms.
+The owner dropped that worker's two learners, and did not try the only candidate again for 500 ms. Without that the targets look reachable.
+Why the worker was silent is not traced; it may have waited for a chunk of the session array. The next step is to retry as soon as the link is up if no other candidate exists.
+
+**`redundancy_recovery_s` ended with its fault.** With a restart after 1 s, a bound of 1 s could not fail: `large-pair.toml` reported 0.93 s for 1.58.
+It now runs on until the slices are protected. That workload cannot meet its two targets of 1 s, because its only other shard returns after 1.2 s.

@@ -89,3 +89,30 @@ The saved state was that of the shard's own watch, so the rule was gone until a 
 
 The saver now adds the newer tenants and rules of worker 0, and a shard saves before it reports a generation to a command. One worker suffices, because the command waits for all.
 Saving that worker's whole state would be simpler, but a hung worker would then keep every other record old.
+
+## Every shard killed at peak
+
+`peak-all-shards-killed.toml` failed three bounds. Three alternating runs of each version on an idle 32-vCPU VM, all invalid because the generators fell behind the retransmitted SYNs:
+
+| | Before | After |
+|---|---|---|
+| The last process serves, s after the start | 3.05 to 3.27 | 1.61 to 1.66 |
+| Admission has recovered, s after the start. The target is 2 | 3.8 to 4.3 | **2.5 to 2.6** |
+| Longest stall of an established flow, ms | 931 to 1,070 | 18 to 77 |
+| Lost mappings, by the checker's rule | 3,853 to 5,925 | 0 |
+| Intervals with wrong refusal counters | 2 | 0 |
+
+| Symptom | Cause | Change |
+|---|---|---|
+| 160,000 to 205,000 refusals counted for 420,000 refused flows | SYNs took credits and stayed in a queue that nobody would read, and the tally of the others died with its map | Without a process XDP gives no credit, and the next process inherits the tally, as `overload` |
+| Slow starts | The rig leaves four CPUs to all threads but the workers, so eight verifiers and restores shared those while the workers' CPUs were idle | Both run on the workers' CPUs, and the checksums are verified meanwhile. The two were not timed apart |
+| The stall and the lost mappings | The lease ended before the last processes started. `shardnat load` sets `failover.lease` to half of `port_reuse_delay_s`, which ends it 7.1 s after the kill | None. The faster start leaves 0.5 s |
+
+I blamed the stall on empty next-hop tables and on takeovers from shards that were still starting, and dismissed the lease because I assumed its default.
+A run with starts spread over 3 s stalled for 2.4 s, again from 7.1 s after the kill. With `--set failover.lease=20m` it stalled for 10 ms.
+**No workload has the default lease unless it is run with that option.**
+
+My first version reported a refused datagram as finished. Routers then made no copy, by which the simulator recognizes a stranded SYN, and three scenarios failed.
+
+What stands in the way of 2 s: every slice needs a snapshot after the start, while SYNs arrive at up to three times their usual rate. That second was not profiled.
+Keeping the sessions' ids would spare the snapshots.

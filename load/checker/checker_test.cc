@@ -538,7 +538,7 @@ TEST_F(CheckerTest, RedundancyRecoveryCanEndAfterTheRestart) {
 
 TEST_F(CheckerTest, NoSliceIsProtectedWhileAllShardsAreDown) {
   AddEvent(Action::kCrash, {10s, 15s}, kAllShards);
-  record_.shard_samples = {{16s, 0, 0}, {16100ms, 1, 2}, {16500ms, 1, 0}};
+  record_.shard_samples = {{10010ms, 1, 0}, {16s, 0, 0}, {16100ms, 1, 2}, {16500ms, 1, 0}};
   EXPECT_EQ(GetMetric(kRedundancyRecoveryS), 6.5);
 }
 

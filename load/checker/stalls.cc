@@ -84,10 +84,13 @@ Micros GetRedundancyRecovery(const ObservedRun& run, const Fault& fault) {
   const std::vector<RouteRecord> route_changes = run.GetRoutes().GetChanges(interval);
   Micros recovery_time =
       route_changes.empty() ? interval.begin : route_changes.front().time + kSampleInterval;
-  const bool stops_all_shards = !record.events[fault.event_index].target.is_named;
+  const EventRecord& fault_event = record.events[fault.event_index];
+  const bool stops_all_shards = !fault_event.target.is_named;
+  // A shard can still answer while the others are being stopped.
+  const Micros first_time = stops_all_shards ? fault_event.full_effect.end : interval.begin;
   std::map<int, bool> last_states;
   for (const ShardSample& sample : record.shard_samples) {
-    if (sample.time < interval.begin) continue;
+    if (sample.time < first_time) continue;
     bool& was_unprotected = last_states.try_emplace(sample.shard, stops_all_shards).first->second;
     // The end of the fault protects no slice.
     if (!interval.Contains(sample.time) && !was_unprotected) continue;
