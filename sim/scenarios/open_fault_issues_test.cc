@@ -98,6 +98,28 @@ TEST(OpenFaultIssuesTest, BacklogOfAHostAgentPassesASmallUnderlayQueue) {
   EXPECT_EQ(CountLossesOfAHostPause(/*max_queue_length=*/256), 0);
 }
 
+// Both replicas reboot, and the operator reopens their slice.
+bool IsReopenedBeforeTheLeaseEnds(bool loses_store_data) {
+  Options options;
+  UseShortTimers(options);
+  options.shard.replication.confirmation_timeout = options.shard.replication.lease;
+  options.shard.replication.lease = 1h;
+  OwnershipScenario sim(options);
+  for (const Node shard : {kShardA, kShardB}) sim.cluster().CrashNode(shard);
+  if (loses_store_data) sim.store().RestoreBackup({});
+  for (const Node shard : {kShardA, kShardB}) sim.cluster().StartNode(shard);
+  EXPECT_TRUE(sim.WaitUntilHealthy(10s));
+  AbortOnError(sim.administrator().ReopenSlice(kSlice));
+  sim.RunFor(10s);
+  return sim.cluster().FindSlice(sim.GetOwner(kSlice), kSlice)->GetStatus().closed_duration == 0s;
+}
+
+TEST(OpenFaultIssuesTest, ReplicasThatRebootWhileTheStoreIsEmptyReturnTheirLeases) {
+  ASSERT_TRUE(IsReopenedBeforeTheLeaseEnds(/*loses_store_data=*/false));
+  const bool is_reopened = IsReopenedBeforeTheLeaseEnds(/*loses_store_data=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_reopened), "is_reopened");
+}
+
 // A gateway that ignores pings at random can ignore such a run of one shard's, and no other's.
 TEST(OpenFaultIssuesTest, RunOfIgnoredPingsMovesNoSlice) {
   OwnershipScenario sim;
