@@ -18,8 +18,7 @@ std::vector<std::string> GetGatewaySettings(const Workload& workload) {
   add_setting("timeouts.answered_dns", timeouts.udp_idle);
   add_setting("timeouts.port_quarantine", timeouts.port_reuse_delay);
   add_setting("timeouts.port_quarantine_same_remote", timeouts.port_reuse_delay);
-  add_setting("failover.lease", timeouts.port_reuse_delay / 2);
-  // The packet age must fit in the other half, with a margin for clock drift.
+  // The quarantine must exceed twice the packet age, with a margin for clock drift.
   const Duration max_packet_age = timeouts.port_reuse_delay * 45 / 100;
   if (max_packet_age < wire::LinkSettings().max_packet_age) {
     add_setting("failover.max_packet_age", max_packet_age);
