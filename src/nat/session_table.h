@@ -87,7 +87,6 @@ class SessionTable : public SessionStore {
   // Quarantines every port of the empty table, whose addresses an earlier table has used. Their
   // remote endpoints are unknown, so it lasts for Settings::port_quarantine_same_remote.
   void QuarantineAllPorts(Time now);
-  bool AreAllPortsQuarantined() const { return ports_.GetFullQuarantineDeadline().has_value(); }
   // Ends a bounded number of quarantines and returns the time of the next call.
   Time EndDueQuarantines(Time now);
 

@@ -46,10 +46,6 @@ Bytes GetFlowMessageBody(const PacketView& message);
 MutableBytes BuildReachabilityMessage(IcmpError message, const FlowKey& flow, SliceId slice,
                                       ResponseBuffer& buffer, Duration duration = 0s);
 Duration GetReachabilityDuration(const PacketView& message);
-// The slice that has sent the query.
-inline SliceId GetQueryingSlice(const PacketView& message) {
-  return SliceId{Load16(&message.GetTransportBytes()[icmp::kMtuOffset])};
-}
 inline bool IsIcmpError(const PacketView& packet, IcmpError error) {
   return packet.kind == PacketKind::kIcmpError &&
          Load16(packet.GetTransportBytes().data()) == ToNumber(error);
