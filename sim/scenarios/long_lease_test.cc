@@ -197,6 +197,7 @@ TEST(LongLeaseTest, ReusedTupleKeepsItsPortFromOtherFlowsForTheLease) {
   const Flow& first = sim.ConnectFlow(spec);
   sim.cluster().CrashNode(kShardA);
   ASSERT_TRUE(sim.WaitUntilReplaced(kShardA));
+  sim.RunFor(1s);
   sim.traffic().CloseFlow(first, Side::kServer);
   sim.RunFor(10ms);
   const Flow& second = sim.ConnectFlow(spec);

@@ -123,6 +123,7 @@ TEST_F(SessionEndTest, NumberIsUsableOnlyOnceItsOwnRecordIsCommitted) {
   owner_->SendRecords(now_, *buddy_);
   owner_->logger().HandleCommit(now_, first_index);
   EXPECT_FALSE(FindSession()->HasCommittedFlow({next_number}));
+  EXPECT_EQ(FindSession()->mode, SessionMode::kPassToWorker);
   EXPECT_FALSE(buddy_->table().FindByFlow(flow_)->HasCommittedFlow({next_number}));
   RunFor(2 * kTickDuration);
   CrashOwner();
