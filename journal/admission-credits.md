@@ -111,7 +111,9 @@ Waiting 300 ms without tracking stalls was simpler. Three times the capacity the
 reproduces them in 15 s of traffic. On a busy machine, the runs without earlier refusals refused 648, 771 and 0 flows before the change, and 72, 172 and 1,528 after it,
 1 to 3 s after the event began. In four other runs, of both builds, the workers were saturated for most of the time.
 
-The last run was traced. One worker refused credits for 0.4 s, from 1.1 s after the added shard's start, and no iteration took 55 ms. So it had a lasting backlog, not a stall.
+Six further runs of 0833fc19 refused 62 to 381 each, at the same time and at no other.
+
+The run with 1,528 was traced. One worker refused credits for 0.4 s, from 1.1 s after the added shard's start, and no iteration took 55 ms. So it had a lasting backlog, not a stall.
 Its cause is unknown. Two candidates:
 
 - The added shard meets thousands of tenants and VMs at once. With a control step in each iteration, a batch of 32 may be fewer than arrive meanwhile.
