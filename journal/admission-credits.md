@@ -119,3 +119,17 @@ Its cause is unknown. Two candidates:
 - The added shard meets thousands of tenants and VMs at once. With a control step in each iteration, a batch of 32 may be fewer than arrive meanwhile.
   These builds took one batch in an iteration.
 - A lookup from a stale host's former home borrows a credit. An iteration processes up to 256 of those but returns 8 or 32 credits, so the measured rate is too low.
+
+The simulator shows that each candidate suffices. A new home had iterations of 10 ms for 400 ms, and one tenant's flows:
+
+| Flows in an iteration | 24 | 48 | 64 | 96 |
+|---|---|---|---|---|
+| Refused, from a current host and equally from a stale one | 0 | 192 | 832 | 2,112 |
+| Sessions after 400 ms, current host | 961 | 1,281 | 1,281 | 1,281 |
+| The same, stale host | 961 | 1,729 | 1,729 | 1,729 |
+
+Refusals start once the tenant holds 150 ms of batches, although a packet may wait 400 ms. The stale host's packets had not waited at all. In the last real run,
+the longest wait of a first packet was 172 ms, which fits; two others had 394 and 411 ms. Which candidate applies to real processes is still unknown.
+
+`NewHomeTest.ShortBacklogRefusesNoFlow` is an expected failure. A longer burst allowance, and returning borrowed credits whenever the input is drained, would each
+change a real overload too. Neither was tried: measure them with `test_overload.py`.

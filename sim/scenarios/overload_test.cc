@@ -1,5 +1,7 @@
 // First packets beyond a worker's capacity are refused, and cost nothing else.
 
+#include <gtest/gtest-spi.h>
+
 #include "sim/scenarios/scenario.h"
 
 namespace shardnat::sim {
@@ -102,6 +104,32 @@ TEST_P(OverloadTest, ShortBurstLosesNoPacket) {
 
 INSTANTIATE_TEST_SUITE_P(Protocols, OverloadTest,
                          testing::Values(Protocol::kTcp, Protocol::kUdp, Protocol::kIcmp));
+
+// A known issue. For 400 ms, half again as many flows arrive as the batches of a new home take. No
+// packet would wait for over 200 ms, and those of a stale host are processed at once.
+TEST(NewHomeTest, ShortBacklogRefusesNoFlow) {
+  for (const Duration map_delay : {0s, 10s}) {
+    Scenario sim({.shard_count = 3, .map_delay = map_delay});
+    const FlowSpec spec = sim.PlaceOnSlice({sim.GetVm()}, kSlice);
+    sim.ConnectFlow(spec);
+    ASSERT_TRUE(sim.administrator().DrainShard(sim.GetOwner(kSlice)).ok());
+    sim.RunFor(1s);
+    Worker& home = sim.cluster().GetWorker(sim.GetOwner(sim.GetHomeSlice(spec)));
+    home.SetIterationDuration(kIterationDuration);
+    for (Duration elapsed{}; elapsed < 400ms; elapsed += kIterationDuration) {
+      for (int count = 0; count < kCapacityPerIteration * 3 / 2; ++count) {
+        sim.traffic().OpenFlow(spec);
+      }
+      sim.RunFor(kIterationDuration);
+    }
+    home.SetIterationDuration(0s);
+    sim.RunFor(1s);
+
+    EXPECT_EQ(sim.cluster().GetCounter(kAllShards, "shard.lookup_relayed") > 0, map_delay > 0s);
+    const uint64_t refusal_count = sim.cluster().GetCounter(kAllShards, "shard.refused.overload");
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal_count, 0), "refusal_count");
+  }
+}
 
 TEST(SlowWorkerTest, IterationsLongerThanTheHeartbeatTimeoutChangeNoRouteAndNoOwner) {
   Scenario sim({.shard_count = 3});
