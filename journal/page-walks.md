@@ -39,12 +39,19 @@ Connections/s of `one_worker` in three alternating runs against d8101850, on 32-
 | Newer side | d8101850 | Newer | Ratio of medians |
 |---|---|---|---|
 | With the long iterations of the next section | 83k (10), 82k (7), 69k (9) | **34k** (35), 98k (37), 103k (1) | 1.20 |
+| c6083bd1, without them | 72k (9), 86k (0), 97k (0) | 94k (2), **41k** (0), **42k** (0) | **0.49** |
+
+**No gain is shown, and three of the six newer runs were in a slow mode whose cause is unknown.** None of the six older runs was. Those three were slow from their first 5 s, before any close,
+and their workers were only 88 to 92% busy. Both newer sides also have [the tenants' shares of the tables and a larger index](fast-path-capacity.md), so these changes may not be the cause.
+
+The guess is a takeover at the start, after which one shard owns every slice and the other relays, because the rig's routes are static. The runs kept no logs. **Check this first:**
+report `sum_epochs()` in `measure_worker_rate()`, and if no slice has moved, compare 5f53180b with the commit six before it.
 
 ## What failed, or was not kept
 
 - **Several batches of first packets in one iteration**, for up to 1.5 ms while they are backlogged. `shard_benchmark` with iterations of 1.5 ms gave 111k, 149k and 89k, against 92k, 140k and 149k
   with 0.4 ms. Held packets and deferred flow events leave the cache meanwhile. It also breaks a rule of `Admission::Poll()`, which retries only twice one batch, so that a backlog there
-  might never end. That may explain the run at 34k. Three pauses of the buddy for 30 ms did not reproduce it.
+  might never end. I blamed that for the run at 34k, but the slow mode returned without it.
 - **Huge pages**, in three runs of `shard_benchmark` before these changes. Medians: 124k without, 136k for the heap, 139k with the port tables too, and 154k with the index and the sessions,
   which as BPF arrays cannot have them. A first touch can [stall the worker for 14 ms](new-flow-cost.md#what-a-miss-costs). A kernel whose transparent huge pages are `always` may give the heap some.
 - **The guess that an iteration's own work dominates at peak was wrong.** See the next table.
