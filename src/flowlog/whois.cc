@@ -79,8 +79,9 @@ bool IsSameBinding(const BindingRecord& earlier, const BindingRecord& later) {
   return earlier.kind != EventKind::kDeleted && IsLaterRecordOf(earlier, later);
 }
 
-// Gives `binding` the kind and time of its last record. A deletion can follow the reports of a
-// snapshot or a periodic scan, and a report can follow a deletion that was never committed.
+// Gives `binding` the kind, time and end reason of its last record. A deletion can follow the
+// reports of a snapshot or a periodic scan, and a report can follow a deletion that was never
+// committed.
 void ApplyLaterRecords(const Evidence& evidence, const CoverageHistory& history,
                        BindingRecord& binding) {
   for (auto record = evidence.after_next.rbegin();
@@ -88,6 +89,7 @@ void ApplyLaterRecords(const Evidence& evidence, const CoverageHistory& history,
     if (!history.HasValidTable(record->time)) continue;
     binding.kind = record->kind;
     binding.time = record->time;
+    binding.end_reason = record->end_reason;
   }
 }
 

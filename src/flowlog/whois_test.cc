@@ -123,13 +123,20 @@ TEST_F(WhoisTest, FindsDeletionAfterActiveRecords) {
   AddCoverage(21);
   FinishSegment();
   AddBinding(30, EventKind::kActive, 10, 1);
-  AddBinding(40, EventKind::kDeleted, 10, 1);
+  AddBinding({MakeTime(40),
+              EventKind::kDeleted,
+              MakeTime(10),
+              kEndpoint,
+              {.tenant = TenantId{1}, .remote = kRemote},
+              VmId{},
+              nat::EndReason::kClosed});
   AddBinding(45, EventKind::kCreated, 45, 1);
   AddBinding(50, EventKind::kDeleted, 45, 1);
   AddCoverage(51);
   const BindingRecord binding = QueryLog(15).value().binding.value();
   EXPECT_EQ(binding.kind, EventKind::kDeleted);
   EXPECT_EQ(binding.time, MakeTime(40));
+  EXPECT_EQ(binding.end_reason, nat::EndReason::kClosed);
 }
 
 TEST_F(WhoisTest, RevokedDeletionIsNotTheEnd) {

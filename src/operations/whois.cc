@@ -42,15 +42,19 @@ bool IsSameSession(const json& binding, const json& reply) {
 }
 
 // A shard that gave up its replica before the deletion has no record of it. A replaced buddy of
-// release 0.6.0 or earlier has also logged deletions that the owner then revoked.
+// release 0.6.0 or earlier has also logged deletions that the owner then revoked. Those releases
+// logged no end reason, so a deletion without one must follow the last report by kMaxClockSkew.
 json FindEndTime(const json& binding, const NodeReplies& replies) {
   flowlog::WallTime end_time;
   flowlog::WallTime active_time;
+  bool is_committed = false;
   for (const auto& [shard, reply] : replies) {
     if (!reply.ok() || !IsSameSession(binding, *reply)) continue;
     end_time = std::max(end_time, ReadTime(*reply, "end_time"));
     active_time = std::max(active_time, ReadTime(*reply, "active_time"));
+    is_committed |= reply->value("end_reason", "unknown") != "unknown";
   }
+  if (!is_committed) active_time += kMaxClockSkew;
   return end_time > active_time ? json(flowlog::FormatWallTime(end_time)) : json();
 }
 
@@ -106,7 +110,7 @@ json MergeReplies(Endpoint public_endpoint, const NodeReplies& replies) {
   }
   if (binding) {
     (*binding)["end_time"] = FindEndTime(*binding, replies);
-    binding->erase("active_time");
+    for (const char* key : {"active_time", "end_reason"}) binding->erase(key);
     return *binding;
   }
   return is_unbound ? MakeAnswer(public_endpoint, GetName(Verdict::kUnbound))

@@ -1,5 +1,6 @@
 #include "operations/whois.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace shardnat::operations {
@@ -10,10 +11,22 @@ using nlohmann::json;
 json FormatTime(const std::string& seconds) { return "2025-01-31T12:00:" + seconds + "Z"; }
 
 json MakeReply(const json& end_time, const json& active_time = {}, int inside_port = 1000) {
-  return {{"result", "bound"},          {"tenant", 1},
-          {"protocol", "udp"},          {"inside_address", "10.0.0.2"},
-          {"inside_port", inside_port}, {"start_time", FormatTime("00.000")},
-          {"end_time", end_time},       {"active_time", active_time}};
+  return {{"result", "bound"},
+          {"tenant", 1},
+          {"protocol", "udp"},
+          {"inside_address", "10.0.0.2"},
+          {"inside_port", inside_port},
+          {"start_time", FormatTime("00.000")},
+          {"end_time", end_time},
+          {"active_time", active_time},
+          {"end_reason", end_time.is_null() ? "unknown" : "closed"}};
+}
+
+// A deletion in a log of release 0.6.0 has no end reason.
+json MakeOldDeletionReply(const json& end_time) {
+  json reply = MakeReply(end_time);
+  reply["end_reason"] = "unknown";
+  return reply;
 }
 
 void ExpectEndTimeInEitherOrder(const json& first, const json& second, const json& expected) {
@@ -25,12 +38,23 @@ TEST(MergeRepliesTest, TakesTheEndFromTheReplicaThatSawIt) {
   const json end_time = FormatTime("20.000");
   ExpectEndTimeInEitherOrder(MakeReply({}), MakeReply(end_time), end_time);
   ExpectEndTimeInEitherOrder(MakeReply({}, FormatTime("19.900")), MakeReply(end_time), end_time);
+  ExpectEndTimeInEitherOrder(MakeReply({}, FormatTime("10.000")), MakeOldDeletionReply(end_time),
+                             end_time);
 }
 
 TEST(MergeRepliesTest, IgnoresADeletionThatTheOwnerHasRevoked) {
-  const json revoked = MakeReply(FormatTime("20.000"));
+  const json revoked = MakeOldDeletionReply(FormatTime("20.000"));
   ExpectEndTimeInEitherOrder(revoked, MakeReply({}, FormatTime("20.100")), {});
+  ExpectEndTimeInEitherOrder(revoked, MakeReply({}, FormatTime("19.000")), {});  // A slow clock.
   ExpectEndTimeInEitherOrder(revoked, MakeReply(FormatTime("50.000")), FormatTime("50.000"));
+}
+
+// A known issue: a buddy of release 0.6.0 logged a queued deletion with the time after its pause.
+TEST(MergeRepliesTest, IgnoresARevokedDeletionThatAPausedBuddyLogsLate) {
+  const json answer = MergeReplies({}, {{"shard-0", MakeReply({}, FormatTime("20.100"))},
+                                        {"shard-1", MakeOldDeletionReply(FormatTime("23.500"))}});
+  ASSERT_EQ(answer.at("result"), "bound");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answer.at("end_time").is_null()), "end_time");
 }
 
 TEST(MergeRepliesTest, IgnoresTheEndOfAnotherSession) {
@@ -38,6 +62,7 @@ TEST(MergeRepliesTest, IgnoresTheEndOfAnotherSession) {
       {}, {{"shard-0", MakeReply({})}, {"shard-1", MakeReply(FormatTime("20.000"), {}, 2000)}});
   EXPECT_TRUE(answer.at("end_time").is_null());
   EXPECT_FALSE(answer.contains("active_time"));
+  EXPECT_FALSE(answer.contains("end_reason"));
 }
 
 }  // namespace

@@ -22,6 +22,7 @@ json DescribeBinding(const flowlog::BindingRecord& binding) {
           {"remote", flow.remote == Endpoint{} ? json() : json(ToString(flow.remote))},
           {"start_time", flowlog::FormatWallTime(binding.start_time)},
           {"end_time", format_time_of(flowlog::EventKind::kDeleted)},
+          {"end_reason", GetName(binding.end_reason)},
           {"active_time", format_time_of(flowlog::EventKind::kActive)}};
 }
 
