@@ -36,3 +36,10 @@ The command still ignores a deletion that precedes another replica's last report
 **Rejected.** Requiring a later `confirmed_time` in the same log needs no change to the writer. But a buddy is confirmed by its own acks, while the commit can still wait for a learner.
 
 **Test.** `AppliedDeleteTest`, which replaces the expected failure above.
+
+## Logs of 0.6.0
+
+Without the allowance, a revoked deletion in a log of 0.6.0 counted if the owner's clock was slow. Only those logs have deletions without an end reason,
+so a shard's reply now has the reason, and the allowance applies to a deletion without one. `MergeRepliesTest.IgnoresADeletionThatTheOwnerHasRevoked` has that case again.
+
+**What stays.** The record of a paused buddy of 0.6.0 looks like a true deletion after a handoff. Its expected failure is back too.

@@ -65,3 +65,7 @@ The alternatives were rejected by calculation:
 
 **What remains.** With less than three sessions for each port, the sessions from before a failure can exceed a survivor's tables, whoever holds them.
 The slices that use those tables then refuse new flows until sessions end or the shard returns.
+
+Three sessions for each port can be too few as well, because the new buddies are not spread evenly. After one of four simulated shards failed, a survivor had replicas
+of 13 of the 16 slices, and all 13 refused another tenant. With one slice for each shard it had all 4. Four sessions for each port sufficed for the 16 slices.
+Other cluster sizes were not tried. `FullTableTest.SurvivorOfAFailureAdmitsOtherTenants` has the expected failure.

@@ -25,6 +25,7 @@ The product passes each of these.
 | `GetMaxPacketDelay` in scenarios | It skipped any number of stranded packets, for every caller | None by default. The five tests that strand SYNs allow those of the detection time |
 | `PacketAgeTest.RepeatedPausesOfEveryShard...` | No packet left the gateway twice any more, so its bound of three copies checked nothing, and the assertion that showed this had been removed | Half of its flows need a worker, and the assertion is back |
 | `TcpReplayTest.OneAckFollowsTheDuplicateAcksOfTheServer` | It replaced an expected failure, but omitted that test's case: data that the server had acknowledged | It has that case |
+| `whois` on logs of 0.6.0 | The case of a revoked deletion with a slow clock went with the allowance of 2 s | Both [are back](bug-whois-omits-end-time.md#logs-of-060) for such logs |
 | `peak-machine-losses.toml` | Its bound of 0 lost packets no longer covered stranded ones | The target tier bounds those too. The bound is derived from the 10 ms target, and was not run |
 
 ## Still weaker than in 0.6.0, or than they seem
@@ -39,7 +40,6 @@ The product passes each of these.
 | Sessions of a host that has lost its table | The seeds excuse them, and the audit's crashed host keeps its table. `OpenCloseIssuesTest` has the expected failure |
 | An abort during a move | The churn test excuses its session while the server has a socket. The manual lists this limit, and no test is expected to fail for it |
 | A closed connection during an outage of its host | Its session now ends after the outage, because only the host reports a close |
-| `whois` on logs of 0.6.0 | The case of a revoked deletion with a slow clock went with the [allowance of 2 s](bug-whois-omits-end-time.md), so such a log can give a false `end_time` |
 | The host's TCP rule | The shard's tracker had a fuzzer. Its successor has seeded property tests only |
 | Scenarios with `MakeShortLeaseOptions` | They keep a lease of 10 s, whatever the default is |
 | The overload test | Its expected failure is not strict, so lost packets of admitted flows, moved slices and a low rate fail nothing. It ignores an invalid run, and the flows that such a run moves to `generator_stalled_flow_count` |

@@ -1,6 +1,8 @@
 // A flow that does not fit the fast path's tables is refused. A snapshot can still exceed them,
 // by a limited amount.
 
+#include <gtest/gtest-spi.h>
+
 #include "sim/scenarios/scenario.h"
 
 namespace shardnat::sim {
@@ -182,6 +184,47 @@ TEST_F(ExcessiveSnapshotTest, BuddyTranslatesExcessSessionsWithoutTheStore) {
   const Node buddy = sim_.GetBuddy(kSlice);
   EXPECT_TRUE(
       sim_.RunUntil([&] { return sim_.cluster().ListSessions(buddy, kSlice).empty(); }, 60s));
+}
+
+// Tenant 1 takes its share of all ports, and a shard fails. Returns the number of slices that then
+// refuse a flow of tenant 2 as `table_full`.
+uint64_t CountRefusalsAfterAFailure(uint32_t sessions_per_port) {
+  constexpr int kPortCount = 64;  // Of each slice.
+  constexpr int kSlicesPerShard = 4;
+  constexpr uint16_t kSliceCount = 4 * kSlicesPerShard;
+  Options options{.slices_per_shard = kSlicesPerShard,
+                  .fast_path_session_capacity = sessions_per_port * kSlicesPerShard * kPortCount};
+  SetPortCount(options, kPortCount);
+  Scenario sim(options);
+  const auto connect_on_each_slice = [&](int tenant) {
+    uint32_t flow_count = 0;
+    for (uint16_t index = 0; index < kSliceCount; ++index) {
+      if (sim.ConnectFlow(sim.PlaceOnSlice({sim.GetVm(tenant)}, SliceId{index})).is_established)
+        ++flow_count;
+    }
+    return flow_count;
+  };
+  const auto get_refusal_count = [&] {
+    return sim.cluster().GetCounter(kAllShards, "shard.refused.table_full");
+  };
+  for (int index = 0; index < kPortCount; ++index) {
+    if (connect_on_each_slice(1) == 0) break;
+  }
+  EXPECT_EQ(connect_on_each_slice(2), kSliceCount);
+  EXPECT_EQ(get_refusal_count(), 0);
+  sim.cluster().CrashNode(sim.GetOwner(kFullSlice));
+  sim.RunFor(3s);
+  const uint32_t flow_count = connect_on_each_slice(2);
+  EXPECT_EQ(flow_count + get_refusal_count(), kSliceCount);
+  return get_refusal_count();
+}
+
+// A known issue, so the test has an expected failure. One survivor has replicas of 13 of the 16
+// slices, which is more than the ports of three shards.
+TEST(FullTableTest, SurvivorOfAFailureAdmitsOtherTenants) {
+  ASSERT_EQ(CountRefusalsAfterAFailure(/*sessions_per_port=*/4), 0);
+  const uint64_t refusal_count = CountRefusalsAfterAFailure(/*sessions_per_port=*/3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal_count, 0), "refusal_count");
 }
 
 TEST(FullTableTest, ShardWithoutRoomDoesNotBecomeTheBuddy) {
