@@ -51,7 +51,7 @@ and the capacity has a maximum. One tenant without a cap could then fill the tab
 
 A tenant now gets a session while it holds fewer than 32 times the room that remains, on the owner's worker and on the buddy's. Each worker counts the
 sessions of all its tables by tenant, and its acks list the tenants that are over their share. A tenant with under 1/128 of the tables is exempt, which bounds the list.
-The default capacity is three sessions for each port. That costs 8 MiB of index for each 8 addresses.
+The default capacity rose from two sessions for each port to three, and then to four (below). Each step costs 8 MiB of index for each 8 addresses.
 
 The alternatives were rejected by calculation:
 
@@ -63,9 +63,9 @@ The alternatives were rejected by calculation:
 | Shares alone, with two sessions for each port | Sessions are never evicted. A tenant with its share of the ports before a failure has 131% of a survivor's capacity after it, and a snapshot may reach 125% |
 | Keeping room for a failure free at any capacity | A survivor can need twice its earlier sessions, so a lone tenant would get half of the tables |
 
-**What remains.** With less than three sessions for each port, the sessions from before a failure can exceed a survivor's tables, whoever holds them.
+**What remains.** With fewer sessions for each port, the sessions from before a failure can exceed a survivor's tables, whoever holds them.
 The slices that use those tables then refuse new flows until sessions end or the shard returns.
 
 Three sessions for each port can be too few as well, because the new buddies are not spread evenly. After one of four simulated shards failed, a survivor had replicas
 of 13 of the 16 slices, and all 13 refused another tenant. With one slice for each shard it had all 4. Four sessions for each port sufficed for the 16 slices.
-Other cluster sizes were not tried. `FullTableTest.SurvivorOfAFailureAdmitsOtherTenants` has the expected failure.
+That is now the default. Other cluster sizes were not tried. `FullTableTest.SurvivorOfAFailureAdmitsOtherTenants` has the expected failure.

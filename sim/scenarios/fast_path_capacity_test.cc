@@ -220,7 +220,7 @@ uint64_t CountRefusalsAfterAFailure(uint32_t sessions_per_port) {
 }
 
 // A known issue, so the test has an expected failure. One survivor has replicas of 13 of the 16
-// slices, which is more than the ports of three shards.
+// slices, which is more than the ports of three shards. The default capacity covers four.
 TEST(FullTableTest, SurvivorOfAFailureAdmitsOtherTenants) {
   ASSERT_EQ(CountRefusalsAfterAFailure(/*sessions_per_port=*/4), 0);
   const uint64_t refusal_count = CountRefusalsAfterAFailure(/*sessions_per_port=*/3);

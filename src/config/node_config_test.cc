@@ -160,7 +160,7 @@ TEST_F(NodeConfigTest, RefusesUnusableShardAddresses) {
 
 TEST_F(NodeConfigTest, DefaultSessionCapacityFollowsThePrefix) {
   EXPECT_EQ(LoadShard({"prefix=198.18.0.0/30"})->fast_path.session_capacity, 1'048'576);
-  EXPECT_EQ(LoadShard({"prefix=198.18.0.0/28"})->fast_path.session_capacity, 3'145'728);
+  EXPECT_EQ(LoadShard({"prefix=198.18.0.0/28"})->fast_path.session_capacity, 4'194'304);
   EXPECT_EQ(LoadShard({"prefix=198.18.0.0/24"})->fast_path.session_capacity, 16'777'214);
 }
 

@@ -16,7 +16,7 @@ uint32_t GetBucketsPerWorker(const Config& config) {
 
 uint32_t GetDefaultSessionCapacity(Ipv4Prefix prefix) {
   const uint64_t port_count = uint64_t{prefix.GetAddressCount()} << 16;
-  return std::clamp<uint64_t>(3 * port_count, Config().session_capacity, IndexKey::kMaxEntryIndex);
+  return std::clamp<uint64_t>(4 * port_count, Config().session_capacity, IndexKey::kMaxEntryIndex);
 }
 
 absl::Status ValidateConfig(const Config& config) {

@@ -37,7 +37,7 @@ struct Config {
   Duration worker_packet_burst = 100ms;
 };
 
-// One session for each port of three shards with such a `prefix`, which a shard holds after a
+// One session for each port of four shards with such a `prefix`, which a shard can hold after a
 // failure, within the range from the default of Config to the greatest valid capacity.
 uint32_t GetDefaultSessionCapacity(Ipv4Prefix prefix);
 absl::Status ValidateConfig(const Config& config);
