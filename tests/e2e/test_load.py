@@ -11,6 +11,9 @@ from harness.cluster import BINARY, REPOSITORY, SMALL_TABLE_SETTINGS, run_comman
 SMOKE_WORKLOAD = REPOSITORY / "workloads/smoke.toml"
 INVALID_RUN_EXIT_CODE = 3
 TABLE_OPTIONS = [f"--set={key}={value}" for key, value in SMALL_TABLE_SETTINGS.items()]
+# The sessions of a shard that never returns keep their ports for its lease. This one ends in time
+# for the count of leftover sessions.
+SHORT_LEASE_OPTION = "--set=failover.lease=3s"
 
 
 def check_report(result, bounds_of_valid_runs=frozenset()):
@@ -61,7 +64,7 @@ def test_slow_announcements_and_a_killed_process_lose_no_packet(tmp_path):
     metrics = check_report(run_command(
         BINARY, "load", workload, "--tier=strict", "--json", "--override=phases.measure_s=3",
         "--override=topology.route_propagation_ms=50", "--state-dir", tmp_path / "cluster",
-        *TABLE_OPTIONS, cwd=tmp_path, check=False))
+        *TABLE_OPTIONS, SHORT_LEASE_OPTION, cwd=tmp_path, check=False))
     assert metrics["route_change_count"] > 0
     assert metrics["lost_packet_count"] == 0
 
@@ -121,7 +124,7 @@ def test_parts_keep_the_promises_through_a_cut_and_the_loss_of_a_failure_domain(
         "[[events]]\nat_s = 10\naction = 'crash'\ntarget = 'machine_of:shard:3'\nsilent = true\n",
         "--tier=strict", "--override=topology.shard_count=4",
         "--override=topology.spare_shard_count=0", "--override=phases.measure_s=11",
-        "--shards-per-part=1", "--parts-per-domain=2", "--trace")
+        "--shards-per-part=1", "--parts-per-domain=2", "--trace", SHORT_LEASE_OPTION)
     metrics = check_report(result)
     assert json.loads(result.stdout)["runs"][0]["events"][1]["description"] == "crash 2 shard nodes"
     # The isolated shard refuses flows, unless its buddy wrote to etcd first. Then its four slices
@@ -140,7 +143,7 @@ def test_parts_with_host_processes_leave_a_lost_router_and_shard(tmp_path):
         tmp_path, "".join(
             f"[[events]]\nat_s = {time_s}\naction = 'crash'\ntarget = '{target}'\nsilent = true\n"
             for time_s, target in ((0, "router:0"), (2, "shard:0"))),
-        "--tier=brief", "--override=phases.measure_s=4", "--host-processes"))
+        "--tier=brief", "--override=phases.measure_s=4", "--host-processes", SHORT_LEASE_OPTION))
     host_count = tomllib.loads(SMOKE_WORKLOAD.read_text())["topology"]["host_count"]
     assert len(list(tmp_path.glob("rehearsal/*-logs/host-*.log"))) == host_count
     assert run_command("pgrep", "-f", tmp_path / "rehearsal", check=False).stdout == ""
