@@ -11,7 +11,7 @@ from .cases import CONNECTIONS, Case, Figures
 from .cpus import MEASURED_POLL_INTERVAL_US, CpuAllocator
 from .generator import TENANT_COUNT, steer_link
 from .rate_search import Rig, measure_rate
-from .shardnat_gateway import Cluster, ClusterOptions
+from .shardnat_gateway import Cluster, ClusterOptions, sum_epochs
 from .testbed import Testbed, open_testbed
 from .tier_rig import start_traffic
 
@@ -72,6 +72,7 @@ def measure_worker_rate(options: ClusterOptions) -> Figures:
     below 1 that the generator could not offer it."""
     with open_testbed() as testbed:
         rig, workers = _start_rig(testbed, options)
+        first_epoch_sum = sum_epochs(testbed)
         offered_rate = OFFERED_RATE_PER_WORKER * len(workers)
         for _ in range(WARMUP_SECONDS // TRIAL_SECONDS):
             measure_rate(rig, CONNECTIONS, offered_rate, TRIAL_SECONDS)
@@ -84,7 +85,8 @@ def measure_worker_rate(options: ClusterOptions) -> Figures:
                 "per_worker_cpu_second": result.count / cpu_seconds,
                 "busy_fraction": cpu_seconds / MEASURED_SECONDS / len(workers),
                 "generated_fraction": started_count / MEASURED_SECONDS / offered_rate,
-                "completed_fraction": result.count / started_count}
+                "completed_fraction": result.count / started_count,
+                "role_change_count": sum_epochs(testbed) - first_epoch_sum}
 
 
 def list_worker_cases(options: ClusterOptions) -> list[Case]:
