@@ -215,6 +215,11 @@ absl::StatusOr<UsageTotals> SumUsage(OperatorClient& client, const store::Cluste
   if (period.start > period.end) return absl::InvalidArgumentError("from is later than to");
   return RetryRead([&]() -> absl::StatusOr<UsageTotals> {
     ASSIGN_OR_RETURN(const Listing listing, ListUsageFiles(client, state, period));
+    if (period.start != 0 && period.start < listing.first_retained_minute) {
+      return MakeError(absl::StatusCode::kInvalidArgument,
+                       "from is {}, but usage.retention_days keeps nothing before {}",
+                       FormatMinute(period.start), FormatMinute(listing.first_retained_minute));
+    }
     const Minute end =
         std::min(period.end, std::max(usage::ToMinute(flowlog::ReadWallClock()) + 1, period.start));
     UsageTotals totals = {

@@ -30,7 +30,8 @@ struct UsageTotals {
 // Without the VMs and the gaps.
 nlohmann::json ToJson(TenantId tenant, const UsageTotals& totals);
 
-// Sums the counts of `tenant`, up to the moment of the call.
+// Sums the counts of `tenant`, up to the moment of the call. A `period.start` of 0 means the oldest
+// retained minute, and any other start before that is an error.
 absl::StatusOr<UsageTotals> SumUsage(OperatorClient& client, const store::ClusterState& state,
                                      TenantId tenant, usage::Period period, bool lists_vms);
 

@@ -84,6 +84,8 @@ def test_counts_equal_those_of_the_server(cluster):
     nothing = dict.fromkeys(FIELDS, 0)
     assert read_usage(cluster, 2) == read_usage(cluster, 1, "--to", time.time() - 300) == nothing
     assert read_usage(cluster, 1, "--from", time.time() + 60) == nothing
+    result = cluster.run("tenant", "usage", 1, "--from", time.time() - 200 * 86400, check=False)
+    assert result.returncode == 1 and "usage.retention_days" in result.stderr
     cluster.run("vm", "detach", 1001)
     assert cluster.run_json("tenant", "usage", 1, "--by=vm")["vms"][1] == vms[1]
 
