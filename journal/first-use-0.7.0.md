@@ -31,7 +31,7 @@ the public endpoint that the server saw ten times a second. A shard's machine wa
 
 ## Faults of the product
 
-None affects traffic. They are documented, but not fixed, and have no test.
+None affects traffic. The first has since become an expected failure. The second is now an error, and the third command's message names the lease.
 
 1. **`status` calls a running shard down.** With etcd stopped, a shard that `operator.toml` does not list is `down (no admin address)`. Its slices are critical
    "because the owner is down", although the other shards have links to it. It should be unknown. The procedure for replacing etcd depends on this very output.

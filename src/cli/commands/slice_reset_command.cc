@@ -38,7 +38,9 @@ void AddReopenCommand(CLI::App& group) {
         const std::string name = prefix ? ToString(*prefix) : "Every slice";
         context.PrintResult(
             {{"prefix", prefix ? nlohmann::json(name) : nlohmann::json()}},
-            fmt::format("{} is open to new flows once its port quarantine has ended.", name));
+            fmt::format("{} is open to new flows once its port quarantine has ended, and its "
+                        "former replicas' leases have been returned or have expired.",
+                        name));
         return absl::OkStatus();
       });
   CLI::App& selection = *command.add_option_group("Slices")->require_option(1);
