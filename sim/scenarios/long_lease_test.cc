@@ -207,6 +207,18 @@ TEST(LongLeaseTest, ReusedTupleKeepsItsPortFromOtherFlowsForTheLease) {
   EXPECT_FALSE(sim.TryNewFlow());
 }
 
+TEST(LongLeaseTest, ClosedConnectionKeepsItsPortForAReplacedBuddysLease) {
+  LeaseScenario sim(MakeLongLeaseOptions(/*port_count=*/1));
+  const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
+  sim.cluster().CrashNode(kShardB);
+  ASSERT_TRUE(sim.WaitUntilReplaced(kShardB));
+  sim.traffic().CloseFlow(flow, Side::kServer);
+  sim.RunFor(kShortExpiryTime);
+  EXPECT_FALSE(sim.TryNewFlow());
+  sim.RunFor(kLongLease);
+  EXPECT_TRUE(sim.TryNewFlow());
+}
+
 void ExpectDisplacedPortToBeWithheld(const std::function<void(LeaseScenario&)>& end_lease) {
   LeaseScenario sim(MakeLongLeaseOptions(/*port_count=*/1));
   FlowSpec spec = sim.MakeFlowSpec(Protocol::kUdp, /*host=*/1);
