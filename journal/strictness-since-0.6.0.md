@@ -95,3 +95,26 @@ Each was applied as `scripts/check-mutations` does, but linked with only its sce
 
 The check of bare ACKs reported nothing in one run each of `smoke.toml`, `crashes.toml` and `partitions.toml`. The last two had two CPUs and were invalid, and that of `partitions.toml`
 failed two bounds that I did not trace: one unexcused connect failure and two refusal counts. No run at peak has had the check.
+
+## From d8101850 to df8dfbed
+
+A second model that wrote none of the code read each change to an existing file in `tests`, `load`, `workloads` and `sim`. It did not read the restored checks above,
+the hunks that only add a test, or most hunks in the unit tests of `src`.
+
+| Change | Verdict |
+|---|---|
+| 17780e2a excuses a failed connect if its tenant had its share of ports on a faulty shard's slice | **Wider than the rule.** It excuses all of that tenant's connects in the fault's window, also those whose home is healthy, and has no metric. The shortage now counts from 2 s earlier. Other tenants, and runs without a shortage, are checked as before. The checker cannot see a flow's home; recording it would remove the excuse |
+| 3bf84ee8 restarts a dead session's timeout at each restart of a process | Acceptable, because a late end costs only time. Any shard's restart counts, not only that of the session's replicas. A session that never ends still fails |
+| 59dd5a1d removes the drain from three tests named `ReusedTupleKeeps...` | **They pass without the rule in their names**, and the mutation `replaced_buddy_forgotten` survived. It now has `LongLeaseTest.ClosedConnectionKeepsItsPortForAReplacedBuddysLease` |
+| 59dd5a1d replaces a host's crash with a move in `SegmentFollowsItsReferralWhicheverShardHasCrashed` | **Weaker, as the product is.** A flow whose host has lost its table now stalls while its slice has no buddy. The manual lists that, and no test is expected to fail for it |
+| 59dd5a1d deletes `ReusedTupleKeepsADrainedAddressThatADeposedOwnerMayUse` | Justified. `ReboundTupleTest` checks the opposite rule, which replaced it |
+| 2f418fa4 keeps one buddy for each shard in three end-to-end tests and the scenarios of a saturated shard | Justified, because they must lose or saturate chosen shards. So the loss of both replicas has no end-to-end test with the default layout |
+| cf305895 did the same for the test of traffic growth | Undone by 7e7d7a3f, which keeps the bound and counts probes of hosts without their random padding |
+| 2a80dbbd lets a CPU-limited worker repay a debt gradually | Acceptable. The workers get the same total time, and the former stop of 250 ms was another fault. It does make the overload test easier |
+| 809b2c70 audits a late flow at least 100 ms before the end | Justified. A flow that connects in the last 100 ms is no longer audited |
+| cc08d233, 4a8dfe0e, dffe7835, 7f0dde2c, 5f431d48, c99acc4e | Stricter: a stalled generator fails the overload test, a recovery can outlast its fault, restarts' counters are summed, and tests and workloads have the default lease |
+
+`scripts/audit` still sets a lease of 2 s and mostly one buddy for each shard, and `measure_churn.py` a lease of 3 s. So neither checks the defaults.
+
+Of the 16 mutations that were added since d8101850, nine were run. Two survived their tests, as did two older ones whose tests had changed. e1078180 repaired three of the four:
+two of those are now caught, and `uncommitted_tag_in_fast_path` was not run again. CI only checks that the mutations apply, so it noticed none of this.
