@@ -1,7 +1,8 @@
 # The outside check of 0.7.0
 
 A model that wrote none of the code listed the promises, recorded what kernel sockets sent and received while the nodes of local clusters failed, and checked the records.
-It found one wrong answer, which is fixed. FINAL_SENTENCE
+It found one wrong answer, which is fixed. The last whole pass, with the default lease and buddies, had no reset, changed endpoint, double binding or misdelivery in 384,550 flows and 121 faults,
+and no stall over 0.9 s in a single fault. Six of its 60 runs reported lost packets or refusals, which are below.
 
 ## Promises and their checks
 
@@ -45,11 +46,13 @@ The settings were the defaults, except for shorter idle timeouts, quarantines an
 | With 4,096 sessions for each worker, one tenant took 97% of the room and a second nearly all the rest. A third was refused at 25 sessions, without any failure | The shares work as designed, but the README's issue names only failures. It needs under three sessions for each port |
 | After a false alarm while it filled such tables, a tenant kept more than its share, and the next got 47 of 80 flows | The README's issue |
 | Connections that closed in the 10 s before their host lost its table kept their sessions | The README's issue of a host's reboot |
-| On the BGP fabric, a paused or killed shard lost one outbound datagram of a flow without replies, in two runs | It costs only time. Not traced |
+| On the BGP fabric, a paused or killed shard lost one or two outbound datagrams of an established flow, in all four valid runs of placement changes | They were sent within about 0.1 s of the fault, as in the manual's issue of a paused process. It costs only time. Why those packets needed the worker is not traced |
 | On the BGP fabric, one reply was lost 0.56 s after a planned change of its slice's buddy, in a run of 348,000 messages | **Not explained.** No node logged an event then, and no shard counted an unusual drop. Planned changes should lose nothing |
-| `scripts/audit` reported a lost first packet outside a fault, in two runs | Each SYN met a server in TIME-WAIT, which the audit's quarantine of 8 s allows and the default does not. Linux's quick retry failed too, for a reason that I did not trace |
+| `scripts/audit` reported a lost first packet outside a fault, seven times in three of four valid runs | Each SYN reused an endpoint that its server had seen under 60 s before, and was sent three times. That fits TIME-WAIT, which the audit's quarantine of 8 s allows and the default does not. Linux's quick retry failed too, for a reason that I did not trace |
 | Four mutations survived their tests | See the [review](strictness-since-0.6.0.md#from-d8101850-to-df8dfbed) |
-FINAL_FINDINGS
+| Outside any injected fault, one run lost 180 datagrams in 0.6 s, and an overload's failback delayed or lost 57 first packets | In both, shards had been silent for 240 to 380 ms, and others took over. The pass had 10 CPUs, which the real-time recorders shared. I infer that the machine caused it, and did not repeat them alone |
+| Two runs of full tables each failed three connects within their timeout of 0.5 s | Not traced. Their links timed out repeatedly on the busy CPUs. One counted no refusal |
+
 ## Runs
 
 | Commit | Runs | Passed | The others |
@@ -57,19 +60,21 @@ FINAL_FINDINGS
 | 60e06067 | 24 | 15 | The recorder stalled for 3 to 9 s in seven, which voids them: idle flows expired meanwhile. One lost datagram, and the full tables |
 | 60e06067 | 10 | 4 | Two stalls of the recorder, the host's table, and the full tables three times |
 | 65d9ea36 | 61 | 47 | Twelve in which the recorder stalled for 1 to 5 s, one that did not start, and **the cap** |
-| 5f53180b | 57 | 50 | **The cap**, the false alarm, two single datagrams, both audits, and an overload whose CPU limit starved the shards before the flood |
+| 5f53180b | 57 | 50 | **The cap**, the false alarm, two single datagrams, both audits, and an overload with delayed first packets just before its flood, probably from the CPU limit |
 | 6bf75477 | 9 | 9 | They include the outage of 905 s on both fabrics |
-FINAL_RUNS
+| df8dfbed | 60 | 54 | The two silent shards, two datagrams, one audit, and two runs of full tables |
+| 1f804db3 | 6 | 5 | One datagram. Only the single, overlapping and placement faults ran, on both fabrics. `scripts/demo` succeeded too |
 
-From 5f53180b the recorder had real-time priority, and stalled for 0.4 s at most. The overload's CPU limit had shared a CPU with it, and no longer does.
+From 5f53180b the recorder had real-time priority, and stalled for 0.8 s at most. The overloaded shards could then share a CPU with it, and no longer do.
 The test of full tables first asked for 200 flows of the second tenant, more than the first one leaves, and now for 80.
-Those two audits also reported a loss of 0.5 s and withheld ports. Each followed a stall of the machine that the nodes took for a failure, the first while the other router was paused.
+The two audits of 5f53180b also reported a loss of 0.5 s and withheld ports. Each followed a stall of the machine that the nodes took for a failure, the first while the other router was paused.
 
 `measure_churn.py` ran once, on 6bf75477 with the default lease. After 1,047,958 connections, of which 9 timed out behind the firewall, the last dead session ended within 242 s.
-The tenants' counts equaled the 3,218 sessions, and all 3,200 live connections delivered. Since that commit `src` has only lost two functions without a caller.
+The tenants' counts equaled the 3,218 sessions, and all 3,200 live connections delivered. Up to 1f804db3, `src` has since changed only in `whois`, the tables' default size and two functions without a caller.
 
 ## Not checked
 
+- The directed scenarios on 1f804db3, and so its change to `whois`.
 - Any load near the peak, more than six shards, separate machines, or stalls in milliseconds. The machine was busy throughout.
 - The rate of admissions under overload. Only the other tenants' flows were checked.
 - The end of a lease of 20 minutes, idle timeouts at their default length, and flows beyond `vm_limits.flow_count`.
