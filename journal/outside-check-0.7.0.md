@@ -46,7 +46,7 @@ The settings were the defaults, except for shorter idle timeouts, quarantines an
 | With 4,096 sessions for each worker, one tenant took 97% of the room and a second nearly all the rest. A third was refused at 25 sessions, without any failure | The shares work as designed, but the README's issue names only failures. It needs under three sessions for each port |
 | After a false alarm while it filled such tables, a tenant kept more than its share, and the next got 47 of 80 flows | The README's issue |
 | Connections that closed in the 10 s before their host lost its table kept their sessions | The README's issue of a host's reboot |
-| On the BGP fabric, a paused or killed shard lost one or two outbound datagrams of an established flow, in all four valid runs of placement changes | They were sent within about 0.1 s of the fault, as in the manual's issue of a paused process. It costs only time. Why those packets needed the worker is not traced |
+| On the BGP fabric, a paused or killed shard lost one or two outbound datagrams of an established flow, in all four valid runs of placement changes | They were sent within about 0.2 s of the fault, as in the manual's issue of a paused process. It costs only time. Why those packets needed the worker is not traced |
 | On the BGP fabric, one reply was lost 0.56 s after a planned change of its slice's buddy, in a run of 348,000 messages | **Not explained.** No node logged an event then, and no shard counted an unusual drop. Planned changes should lose nothing |
 | `scripts/audit` reported a lost first packet outside a fault, seven times in three of four valid runs | Each SYN reused an endpoint that its server had seen under 60 s before, and was sent three times. That fits TIME-WAIT, which the audit's quarantine of 8 s allows and the default does not. Linux's quick retry failed too, for a reason that I did not trace |
 | Four mutations survived their tests | See the [review](strictness-since-0.6.0.md#from-d8101850-to-df8dfbed) |

@@ -119,4 +119,5 @@ the hunks that only add a test, or most hunks in the unit tests of `src`.
 Of the 16 mutations that were added since d8101850, nine were run. Two survived their tests, as did two older ones whose tests had changed. e1078180 repaired three of the four:
 two of those are now caught, and `uncommitted_tag_in_fast_path` was not run again. CI only checks that the mutations apply, so it noticed none of this.
 
-Later changes were not reviewed, among them f9d55456, which restores a short lease in some load tests.
+Of the later changes, only f9d55456 was read. Three load tests whose shard never returns failed their count of leftover sessions with the default lease, and now set 3 s. Their bounds are unchanged,
+and they had a short lease before c99acc4e. But the checker evidently counts retained sessions as leftovers, so a workload with such a shard can fail that bound with the default lease.
