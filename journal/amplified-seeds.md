@@ -31,6 +31,33 @@ Each still has its check. The counts are for the 10,500 unchanged seeds.
 | A needless takeover | None may follow the settling period of lasting cuts, in 25% of seeds. A needless one during a fault is not detected | Not repeated, nor in 2,180 seeds that all had lasting cuts |
 | Over 19 copies of a packet | At every departure | Not repeated |
 
+## Failures among the 20,000 seeds of 0.7.0
+
+These seeds still fail. Neither the product nor a check was changed for them.
+
+**2002000328 and 5002000648: the usage checker is wrong.** A reply's original reaches a shard that is not the owner, and is relayed late. Meanwhile the router's copy
+reaches the paused owner, which delivers only that copy and, as documented, does not bill it. `UsageChecker` marks the packet as `may_be_unbilled`, but its periodic
+check erases that entry before the delivery. The relayed original then creates a new entry without the mark.
+
+| Seed | Packet | Original at another shard | Copy at the owner | Check | Relayed original at the owner | Delivery |
+|---|---|---|---|---|---|---|
+| 2002000328 | 62, 63 | 0.641 | 0.902 | 0.920 | 0.936 | 0.949 |
+| 5002000648 | 167 | 1.191 | 1.262 | 1.270 | 1.317 | 1.365 |
+
+Both seeds passed with a temporary patch in which `ResolveTransit()` keeps a marked entry until the delivery or `kMaxTransitDuration`. It makes the check
+require less, so it needs a review first. Where the paused owner dropped the relayed original was not traced. Both seeds count `worker_queue_full`.
+
+**4002000539: a slice changes its owner for as long as the cuts last.** The owner does not hear its buddy, and the buddy's writes reach etcd, but get no reply.
+A third shard reaches neither a router nor etcd, and hears only the buddy, so it sends its lookups there.
+
+1. The buddy's confirmation expires. The next lookup sets `Suspicion::stall_start`, which [overrides the owner's proofs of liveness](takeover-witnesses.md).
+   The only witness does not hear the owner, so the buddy swaps.
+2. Without replies from etcd, the new owner writes no proof and records no other buddy. The former owner swaps back after 250 ms.
+
+A cycle takes 1.1 s with the seeds' timers, and about 10 s with the defaults. No safety check failed.
+`OpenFaultIssuesTest.BuddyWithoutStoreRepliesLeavesTheSliceToALiveOwner` needs each of its five cuts. An untried fix is to ignore `stall_start` unless etcd has recently
+answered the buddy. That changes when a dead owner is replaced, so it needs a full run of the seeds.
+
 ## Checks that were relaxed after they had failed
 
 | Commit | Change | Decision |

@@ -136,5 +136,34 @@ TEST(OpenFaultIssuesTest, RunOfIgnoredPingsMovesNoSlice) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(final_generation, initial_generation), "final_generation");
 }
 
+// B takes the slice over, because it does not hear A. C can neither hand its own slice over nor
+// reach a router, and does not hear B, so it sends the lookups of its overflow to A.
+uint64_t CountSwapsAfterFiveCutsHaveSettled(bool has_lookups) {
+  Options options{.shard_count = 3};
+  SetPortCount(options, 20);
+  OwnershipScenario sim(options);
+  sim.network().DropMessages({.from = {kShardA}, .to = {kShardB}});
+  sim.network().DropMessages({.from = {kStore}, .to = {kShardA}});
+  sim.network().DropMessages({.from = {kShardB}, .to = {kShardC}});
+  sim.network().DropMessages({.from = {kShardC}, .to = {kAllRouters}});
+  sim.CutLinks({kShardC}, {kStore});
+  const auto run_and_get_epoch = [&](Duration duration) {
+    for (const Time end = sim.now() + duration; sim.now() < end; sim.RunFor(50ms)) {
+      if (!has_lookups) continue;
+      sim.traffic().OpenFlow(sim.PlaceOnSlice({sim.GetVm(), packet::Protocol::kUdp}, SliceId{2}));
+    }
+    return sim.GetSlice(kSlice).epoch;
+  };
+  const uint64_t settled_epoch = run_and_get_epoch(5s);
+  return run_and_get_epoch(20s) - settled_epoch;
+}
+
+// See journal/amplified-seeds.md.
+TEST(OpenFaultIssuesTest, BuddyWithoutStoreRepliesLeavesTheSliceToALiveOwner) {
+  ASSERT_EQ(CountSwapsAfterFiveCutsHaveSettled(/*has_lookups=*/false), 0);
+  const uint64_t swap_count = CountSwapsAfterFiveCutsHaveSettled(/*has_lookups=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(swap_count, 0), "swap_count");
+}
+
 }  // namespace
 }  // namespace shardnat::sim
