@@ -41,11 +41,9 @@ Connections/s of `one_worker` in three alternating runs against d8101850, on 32-
 | With the long iterations of the next section | 83k (10), 82k (7), 69k (9) | **34k** (35), 98k (37), 103k (1) | 1.20 |
 | c6083bd1, without them | 72k (9), 86k (0), 97k (0) | 94k (2), **41k** (0), **42k** (0) | **0.49** |
 
-**No gain is shown, and three of the six newer runs were in a slow mode whose cause is unknown.** None of the six older runs was. Those three were slow from their first 5 s, before any close,
-and their workers were only 88 to 92% busy. Both newer sides also have [the tenants' shares of the tables and a larger index](fast-path-capacity.md), so these changes may not be the cause.
-
-The guess is a takeover at the start, after which one shard owns every slice and the other relays, because the rig's routes are static. The runs kept no logs. **Check this first:**
-report `sum_epochs()` in `measure_worker_rate()`, and if no slice has moved, compare 5f53180b with the commit six before it.
+**Three of the six newer runs were in a slow mode, which was the rig's.** One of four local runs reproduced it, at 52k against 101k to 129k. A shard's BGP session came up 0.5 s after its start,
+so it handed its slices over for 5 s. Meanwhile the rig wrote its static routes from the owners of that moment. For the whole run, one shard then received every packet and relayed half of the first ones.
+Shards now start faster, which probably explains why no older run had it. The slow runs above kept no logs, so that they had this cause is inferred. The rig now routes to the native shards, and waits until they own their slices.
 
 ## What failed, or was not kept
 

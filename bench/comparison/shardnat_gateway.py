@@ -90,6 +90,13 @@ class Cluster:
                    "the nodes to start")
         self.run_command("shard", "add", *self.shard_names)
         wait_until(self._check_health, "a healthy cluster")
+        # A shard whose BGP session is late hands its slices over, and fails back 5 s later.
+        self.wait_for_native_owners()
+
+    def wait_for_native_owners(self) -> None:
+        wait_until(lambda: all(entry["owner"] == entry["native_shard"]
+                               for entry in self.run_command("status")["slices"]),
+                   "every slice to be on its native shard")
 
     def _start_bgp_sessions(self) -> None:
         """A shard needs a session to take slices. The switch's routes are static."""

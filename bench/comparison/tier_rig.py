@@ -35,7 +35,7 @@ def _steer_shared_queues(cluster: Cluster, allocator: CpuAllocator, queue_count:
 
 def _add_slice_routes(cluster: Cluster, generator: Generator) -> None:
     """Adds the best routes that a BGP fabric would learn from the shards."""
-    generator.add_routes({prefix: entry["owner"]
+    generator.add_routes({prefix: entry["native_shard"]
                           for entry in cluster.run_command("status")["slices"]
                           for prefix in (entry["prefix"], f"{TUNNEL_PREFIX[entry['id']]}/32")})
     generator.add_routes({str(TUNNEL_PREFIX): cluster.shard_names[0]})

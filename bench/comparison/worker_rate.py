@@ -12,7 +12,7 @@ from .cpus import MEASURED_POLL_INTERVAL_US, CpuAllocator
 from .generator import TENANT_COUNT, steer_link
 from .rate_search import Rig, measure_rate
 from .shardnat_gateway import Cluster, ClusterOptions, sum_epochs
-from .testbed import Testbed, open_testbed, wait_until
+from .testbed import Testbed, open_testbed
 from .tier_rig import start_traffic
 
 FLOW_COUNT = 8000
@@ -65,9 +65,7 @@ def _start_rig(testbed: Testbed, options: ClusterOptions) -> tuple[Rig, list[Pat
     workers = [thread for name, cpus in worker_cpus.items()
                for thread in _pin_workers(testbed.processes[name].pid, cpus, other_cpu)]
     # The setup can starve a worker, and the switch's routes do not follow a takeover.
-    wait_until(lambda: all(entry["owner"] == entry["native_shard"]
-                           for entry in cluster.run_command("status")["slices"]),
-               "every slice to be on its native shard")
+    cluster.wait_for_native_owners()
     return Rig(generator, [cpu for cpus in worker_cpus.values() for cpu in cpus]), workers
 
 
