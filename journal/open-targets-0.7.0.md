@@ -6,17 +6,18 @@
 
 | Target | Measured | What stands in the way |
 |---|---|---|
-| Routers and shards: 2 times Linux NAT's packets per CPU-second, on the way to 4 | TIER | [Two XDP passes allow 2.8 at most](tier-cost.md#what-stands-in-the-way), and five CPUs pay fixed costs |
+| Routers and shards: 2 times Linux NAT's packets per CPU-second, on the way to 4 | 1.51 (1.26 to 1.55) | [Two XDP passes allow 2.8 at most](tier-cost.md#what-stands-in-the-way), and five CPUs pay fixed costs |
 | Without a router: 3 times | 1.98 | Cache misses of the lookup; workers take a third |
 | New flows: 2 times | 0.29 | The limit of 1 ms ends the search at rates where wakeups dominate |
-| One worker: 130,000 connections/s | WORKER | [Page walks](page-walks.md), in BPF arrays that cannot have huge pages |
+| One worker: 130,000 connections/s | 84,000 | [Page walks](page-walks.md), in BPF arrays that cannot have huge pages |
 | Four workers: 3.5 times one | Not measured | The generator needs more than 32 CPUs |
 | New flows wait 0.2 s after a machine's loss | 0.34 to 0.38 s | No flow is admitted until a whole snapshot is acknowledged |
+| At most 400 stranded packets in `peak` | 410 and 459, in two of four runs | The time to detect a failure |
 | No packet of an established flow is lost then | 7 to 12 in 20 losses | Not traced. Each run's first example is a flow's second or third packet |
 | A shard with 2M sessions: two copies in 1 s, and no refusal | 1.41 s and 8,400 to 9,000 refusals, with four workers | A link's flap drops two learners for 0.5 s |
-| First packet's p99: 1 ms | 0.98 ms in `peak`; 1.5 to 1.9 ms in `peak-machine-losses` | Not traced |
-| 200,000 packets per CPU-second of shards at peak | 90,000 to 100,000 | Wakeups and sends take 39% of a lightly loaded worker |
-| 650 bytes for each session | 1,110, before the default index grew by about 90 more | Two copies, the quarantines, the index and the code alone exceed it |
+| First packet's p99: 1 ms | 0.98 ms in `peak` on an earlier build, and 2.7 in an invalid run of the last; 1.5 to 1.9 ms in `peak-machine-losses` | Not traced |
+| 200,000 packets per CPU-second of shards at peak | 90,000 to 104,000 | Wakeups and sends take 39% of a lightly loaded worker |
+| 650 bytes for each session | 1,094 | Two copies, the quarantines, the index and the code alone exceed it |
 | All shards restart: admission within 2 s | 2.5 to 2.6 s | The verifier, and the copy of the tables |
 | Caps free up while a slice has neither a buddy nor etcd | They do not | The survivor cannot prove that the other replica is not using the quota |
 | Overload at three times the capacity only refuses the excess | 4 of 15 runs passed on a busy machine | Acks miss their timeout on workers with 4% of a CPU |

@@ -43,7 +43,10 @@ Connections/s of `one_worker` in three alternating runs against d8101850, on 32-
 
 **Three of the six newer runs were in a slow mode, which was the rig's.** One of four local runs reproduced it, at 52k against 101k to 129k. A shard's BGP session came up 0.5 s after its start,
 so it handed its slices over for 5 s. Meanwhile the rig wrote its static routes from the owners of that moment. For the whole run, one shard then received every packet and relayed half of the first ones.
-Shards now start faster, which probably explains why no older run had it. The slow runs above kept no logs, so that they had this cause is inferred. The rig now routes to the native shards, and waits until they own their slices.
+The slow runs above kept no logs, so that they had this cause is inferred. The rig now routes to the native shards, and waits until they own their slices.
+
+With that rig, 743f50ea gave 88k, 84k and 79k. d8101850 alternated with it on the old rig, and gave 31k, 83k and 97k, so the older build can have the slow mode too.
+**The changes on this page show no gain in `one_worker`.** The newer side also has the tables' shares, the flow tags and an index of twice the size, whose costs were not measured apart.
 
 ## What failed, or was not kept
 

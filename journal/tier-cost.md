@@ -68,6 +68,9 @@ No vCPU was withheld (under 0.4 s in all for each run). Three such runs show nei
 Three of the six searches ended at 579,000 packets/s, which means that they failed the first rate, 600,000, and passed every later one. A transient after the start
 may have capped those results, because the search never retried a failed rate. It now tries again each rate that failed before any had passed, on both sides.
 
+With that search, df8dfbed gave 1.51, 1.55 and 1.26 on an idle VM, and 0.6.0 with its own search 1.22, 1.50 and 0.96. The saturated rates and those at 100,000 packets/s are
+equal within their ranges, so the rise from 1.04 is probably the search's, not the product's.
+
 ### The other cases
 
 Three runs each of d8101850's product code, on idle VMs except for the first pair of `tier_new_flows`, whose vCPUs waited 27 and 14 s:

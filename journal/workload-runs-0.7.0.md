@@ -46,6 +46,9 @@ No run had a lost mapping, a double binding or a misdelivered packet.
 `stalled-machines` injected no fault, because it needs `--layout`; its end-to-end test runs it that way.
 `peak`, `peak-machine-losses` and `large-shard` ran on idle machines, and [the manual](../docs/performance.md) has their figures. **`peak-dedicated` did not run at its full size.**
 
+On the released source, with nothing else running, one run of `peak` was invalid, with 1.9 vCPUs of steal. It broke no flow, refused nothing and lost 5 packets.
+It failed three bounds: an unaffected stall of 28 ms, a p99 of 2.7 ms, and 459 stranded packets against 400.
+
 ## What the runs found
 
 | Workload | Cause | State |
