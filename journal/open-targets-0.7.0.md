@@ -28,7 +28,7 @@
 | One stream: 0.9 of Linux NAT | 0.45 | [The local cluster's links and switch take 40%](single-stream.md) |
 | A host's CPU time: a third of 0.6.0's | Half | It already equals that of the peer's VXLAN host |
 | A router's loss: 50 ms | 69 ms for replies, once in 20 | Upstream's BFD and routes |
-| Dedicated addresses keep every promise at peak | No valid run. Three invalid ones had no wrong address or broken flow, but the added shard's refusals | |
+| Dedicated addresses keep every promise at peak | No wrong address or broken flow in three runs, but 1 to 1,124 refusals | Probably the added shard's refusals |
 | Counting usage costs under 3% | 1.8%, within a noise of 8% | It needs a quieter measurement |
 | Fewer lines in `src` | About 87,000, against 65,000 | The new features outweigh the deleted trackers |
 | Every workload on an idle machine | [Beside other work, on an earlier build](workload-runs-0.7.0.md) | They take 80 minutes |

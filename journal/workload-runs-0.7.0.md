@@ -44,10 +44,14 @@ No run had a lost mapping, a double binding or a misdelivered packet.
 | `stalled-machines` | 14.1 | 0.1 | No |  |
 
 `stalled-machines` injected no fault, because it needs `--layout`; its end-to-end test runs it that way.
-`peak`, `peak-machine-losses` and `large-shard` ran on idle machines, and [the manual](../docs/performance.md) has their figures. **`peak-dedicated` did not run at its full size.**
+`peak`, `peak-machine-losses` and `large-shard` ran on idle machines, and [the manual](../docs/performance.md) has their figures.
 
 On the released source, with nothing else running, one run of `peak` was invalid, with 1.9 vCPUs of steal. It broke no flow, refused nothing and lost 5 packets.
 It failed three bounds: an unaffected stall of 28 ms, a p99 of 2.7 ms, and 459 stranded packets against 400.
+
+`peak-dedicated` ran three times on the released source and an idle machine. The first run was invalid, and **all three failed**, with a p99 of 3.5, 1.9 and 2.4 ms.
+None had a wrong address, a broken flow or a lost mapping. They refused 1,124, 636 and 1 packets, and first packets waited up to 562 ms. The first two also failed the bounds on
+stranded packets, lost first packets and admission. Their admission recovered at about 128 s, just after `add_shard`, so I infer the added shard's known issue.
 
 ## What the runs found
 
