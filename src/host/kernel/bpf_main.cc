@@ -18,6 +18,7 @@ SHARDNAT_BPF_ARRAY(flow_buckets, host::FlowBuckets);
 SHARDNAT_BPF_ARRAY(check_times, host::FlowCheckTimes);
 SHARDNAT_BPF_ARRAY(counters, host::PacketCounters);
 SHARDNAT_BPF_ARRAY(vm_devices, host::VmDeviceEntry);
+SHARDNAT_BPF_ARRAY(device_bindings, host::DeviceBinding);
 SHARDNAT_BPF_SIZED_MAP(device_slots, BPF_MAP_TYPE_HASH, sizeof(uint32_t), sizeof(host::VmSlot), 0,
                        host::kVmSlotCount);
 SHARDNAT_BPF_SIZED_MAP(agent_queue, BPF_MAP_TYPE_RINGBUF, 0, 0, 0, host::kAgentQueueSize);
@@ -52,6 +53,7 @@ struct KernelMemory {
     if constexpr (std::is_same_v<Entry, FlowCheckTimes>) map = &check_times;
     if constexpr (std::is_same_v<Entry, PacketCounters>) map = &counters;
     if constexpr (std::is_same_v<Entry, VmDeviceEntry>) map = &vm_devices;
+    if constexpr (std::is_same_v<Entry, DeviceBinding>) map = &device_bindings;
     if constexpr (std::is_same_v<Entry, QueueShare>) map = &queue_shares;
     if constexpr (std::is_same_v<Entry, UnderlayEntry>) map = &underlay;
     if constexpr (std::is_same_v<Entry, CopyRing>) map = &copy_ring;
@@ -308,7 +310,13 @@ int ReceiveMarkedFrame(const SocketBuffer& frame, const Context& context,
   PacketState& state = context.state;
   state.Reset(bpf::ReadClockNs());
   state.vm_slot = marker.vm_slot;
-  state.header.hop.flags = marker.is_copy != 0 ? tunnel::HopHeader::kCopyFlag : 0;
+  const uint16_t copy_flag = marker.serial_and_copy_flag & DeliveryMarker::kCopyFlag;
+  const auto* binding = KernelMemory::GetEntry<DeviceBinding>(state.vm_slot);
+  if (binding == nullptr || DeliveryMarker::EncodeSerial(tunnel::LoadShared(binding->serial)) !=
+                                (marker.serial_and_copy_flag ^ copy_flag)) {
+    return context.Drop(HostDrop::kWrongRecipient), TC_ACT_SHOT;
+  }
+  state.header.hop.flags = copy_flag != 0 ? tunnel::HopHeader::kCopyFlag : 0;
   if (frame.context().gso_size != 0) {
     state.segment_count = frame.context().gso_segs;
   } else {
@@ -445,6 +453,12 @@ extern "C" __attribute__((section("xdp.frags"), used)) int verify_underlay(xdp_m
       return XDP_PASS;
     }
     FindRecipientStep(cpu_index);
+    const auto* binding = KernelMemory::GetEntry<DeviceBinding>(state.vm_slot);
+    const auto* device = KernelMemory::GetEntry<VmDeviceEntry>(state.vm_slot);
+    if (binding == nullptr || device == nullptr) return XDP_PASS;
+    // In this order: a serial that is read first is never that of a later VM.
+    const uint16_t serial = DeliveryMarker::EncodeSerial(tunnel::LoadShared(binding->serial));
+    if (tunnel::LoadShared(device->vm) != state.header.attachment.vm) return XDP_PASS;
     VerifyDeliveryStep(cpu_index);
     if (state.verdict.action != Action::kDrop) CheckStampStep(cpu_index);
     if (state.verdict.action == Action::kDrop) return XDP_DROP;
@@ -454,7 +468,8 @@ extern "C" __attribute__((section("xdp.frags"), used)) int verify_underlay(xdp_m
     if (begin + kIpOffset > frame.GetEnd()) return XDP_ABORTED;
     StoreUnaligned(begin, underlay_entry->marker_secret);
     StoreUnaligned<uint16_t>(begin + offsetof(DeliveryMarker, vm_slot), state.vm_slot);
-    StoreUnaligned<uint16_t>(begin + offsetof(DeliveryMarker, is_copy), state.header.hop.IsCopy());
+    StoreUnaligned<uint16_t>(begin + offsetof(DeliveryMarker, serial_and_copy_flag),
+                             serial | (state.header.hop.IsCopy() ? DeliveryMarker::kCopyFlag : 0));
     Store16(begin + bpf::kEtherTypeOffset, ETH_P_IP);
     return XDP_PASS;
   });

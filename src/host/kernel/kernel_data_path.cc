@@ -109,6 +109,7 @@ absl::Status KernelDataPath::LoadObject() {
                            HostTables::GetEntryCount<Entry>(options_.flow_capacity, cpu_count));
   });
   object_->SetEntryCount("vm_devices", kVmSlotCount);
+  object_->SetEntryCount("device_bindings", kVmSlotCount);
   object_->SetEntryCount("queue_shares", kVmSlotCount);
   object_->SetEntryCount("cpu_states", cpu_count + 1);
   object_->SetEntryCount("copy_chunks",
@@ -116,7 +117,7 @@ absl::Status KernelDataPath::LoadObject() {
   if (const std::filesystem::path& directory = options_.pin_directory; !directory.empty()) {
     for (const char* name : kTableNames) object_->PinMap(name, directory);
     for (const char* name : {"agent_queue", "queue_shares"}) object_->PinMap(name, directory);
-    for (const char* name : {"vm_devices", "device_slots", "underlay"}) {
+    for (const char* name : {"vm_devices", "device_bindings", "device_slots", "underlay"}) {
       object_->PinMap(name, directory.parent_path());
     }
   }
@@ -134,6 +135,7 @@ absl::Status KernelDataPath::MapTables() {
   RETURN_IF_ERROR(status);
   tables_.emplace(spans, std::bind_front(&KernelDataPath::RunFlowCommand, this));
   ASSIGN_OR_RETURN(devices_, object_->MapArray<VmDeviceEntry>("vm_devices"));
+  ASSIGN_OR_RETURN(bindings_, object_->MapArray<DeviceBinding>("device_bindings"));
   ASSIGN_OR_RETURN(queue_shares_, object_->MapArray<QueueShare>("queue_shares"));
   ASSIGN_OR_RETURN(cpu_states_, object_->MapArray<CpuState>("cpu_states"));
 
@@ -239,7 +241,11 @@ absl::Status KernelDataPath::BindDevice(VmId vm, uint32_t interface_index,
     VmSlot old_slot = kNoVmSlot;
     bpf_map_lookup_elem(map, &device.interface_index, &old_slot);
     if (old_slot == slot) bpf_map_delete_elem(map, &device.interface_index);
-    device = {.vm = vm, .interface_index = interface_index};
+    // No packet that XDP has marked for the slot's former VM may reach the new device.
+    tunnel::StoreShared(device.interface_index, 0);
+    device = {.vm = vm};
+    tunnel::StoreShared(bindings_[slot].serial, bindings_[slot].serial + 1);
+    tunnel::StoreShared(device.interface_index, interface_index);
   }
   for (uint32_t index = 0; index < kMaxLocalPrefixCount; ++index) {
     tunnel::StoreShared(device.rules.local_prefixes[index], rules.local_prefixes[index]);

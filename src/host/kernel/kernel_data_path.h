@@ -83,6 +83,7 @@ class KernelDataPath final : public VmPacketSink {
   std::optional<HostTables> tables_;
   std::optional<CopyRingReader> copies_;
   std::span<VmDeviceEntry> devices_;
+  std::span<DeviceBinding> bindings_;
   std::span<QueueShare> queue_shares_;
   UnderlayEntry* underlay_ = nullptr;
   std::span<CpuState> cpu_states_;

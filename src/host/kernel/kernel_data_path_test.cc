@@ -468,6 +468,30 @@ TEST_F(HostDevicesTest, NewProgramsAndNewTablesLoseNoPacket) {
   while (exchange_count < end_count && !HasFailure()) std::this_thread::yield();
 }
 
+// An agent replaces one program at a time, and may be killed between the two.
+TEST_F(HostDevicesTest, XdpProgramOfOldTablesDeliversNothingToTheNextVmOfASlot) {
+  VmId other_vm{1};
+  while (GetCandidateSlot(other_vm, 0) != GetCandidateSlot(kVm, 0)) {
+    other_vm = VmId{ToNumber(other_vm) + 1};
+  }
+  const PacketBuffer packet = BuildInbound({.protocol = Protocol::kUdp});
+  StopAgent();
+  const auto directory =
+      bpf::OpenPinDirectory(pins_.GetPath() / "host", KernelDataPath::GetLayoutName(8192));
+  path_ = KernelDataPath::Load({directory.value(), 8192, 2 << 20}).value();
+  agent_ = CreateAgent(path_->tables(), path_->copies());
+  ASSERT_EQ(agent_->DetachVm(kVm), absl::OkStatus());
+  ASSERT_EQ(agent_->AttachVm(
+                tunnel::IssueToken(kClusterKey, {other_vm, TenantId{2}, kInside.address}, kListen)),
+            absl::OkStatus());
+  OpenTap("tap1");
+  ASSERT_EQ(path_->BindDevice(other_vm, if_nametoindex("tap1"), {}), absl::OkStatus());
+  ASSERT_EQ(path_->AttachToUnderlay(if_nametoindex("nic0")), absl::OkStatus());
+  SendToHost(MakeDatagram(packet));
+  EXPECT_EQ(ReceiveAtVm(300ms), Buffer());
+  EXPECT_EQ(agent_->GetStatus().counters.at("packets_to_vms"), 0);
+}
+
 TEST_F(HostDevicesTest, TableStaysConsistentWhileCpusInsertAndTheAgentErases) {
   FlowStore flows(path_->tables(), config_.vm_limits.flow_count, 0);
   std::atomic<int> running_count = 3;

@@ -3,8 +3,9 @@
 // What a host's agent shares with its BPF programs beside datapath/tables.h. BPF programs
 // include this.
 //
-// VmDeviceEntry and UnderlayEntry outlast a change of kTableVersion, so that an upgrade forgets no
-// VM's MAC address and understands the old XDP program's markers. Their layouts must not change.
+// VmDeviceEntry, DeviceBinding and UnderlayEntry outlast a change of kTableVersion, so that an
+// upgrade forgets no VM's MAC address and understands the old XDP program's markers. Their layouts
+// must not change.
 
 #include <array>
 #include <cstdint>
@@ -22,6 +23,14 @@ struct alignas(8) VmDeviceEntry {
   FrameRules rules;
 };
 
+// Belongs to the VmDeviceEntry of the same VmSlot.
+struct DeviceBinding {
+  // Changes with the entry's VM or device, while its `interface_index` is 0.
+  uint64_t serial;
+  // The name under which the VM was attached, padded with zeros. The device may have another now.
+  std::array<char, 16> device_name;
+};
+
 // The Ethernet header of a packet for a VM, as one of 16 bytes.
 inline void WriteVmEthernetHeader(const VmDeviceEntry& device, uint8_t* header) {
   StoreUnaligned(header, tunnel::LoadShared(device.mac_address) | kGatewayMacAddress << 48);
@@ -37,10 +46,14 @@ struct UnderlayEntry {
 };
 
 // The MAC addresses of such a packet. GRO merges only packets whose markers are equal.
+// The TC program that reads it may have other tables, and the slot may have changed its VM since.
 struct __attribute__((packed)) DeliveryMarker {
+  static constexpr uint16_t kCopyFlag = 1;
+  static constexpr uint16_t EncodeSerial(uint64_t serial) { return serial << 1; }
+
   uint64_t secret;
   uint16_t vm_slot;
-  uint16_t is_copy;
+  uint16_t serial_and_copy_flag;  // The serial is that of the slot's DeviceBinding.
 };
 
 // The copies for a failed router are records in a ring of chunks. A position counts all bytes ever
