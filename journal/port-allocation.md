@@ -57,7 +57,7 @@ that a small tenant prefers.
 `PortAllocatorTest` has both sides. Beside 10,000 connections a second, a tenant with 100 a second to
 the same server is never refused and keeps one address. Alone, 3,000 distinct flows a second to one
 server are never refused; by calculation they occupy 226,000 ports of the 229,000 allowed, so that is
-the limit of a /30 unless tuples repeat.
+the limit of a /30 unless tuples repeat. That threshold failed beside third tenants; see [bug-port-reserve-of-a-server.md](bug-port-reserve-of-a-server.md).
 
 ## Taking a port back
 

@@ -137,29 +137,54 @@ PortAllocator::Choice PortAllocator::ChoosePort(const packet::FlowKey& flow, VmI
   if (free_count == 0) return {.refusal = PortRefusal::kExhausted};
   if (!is_within_share) return {.refusal = PortRefusal::kFairShare};
 
+  // The share applies again on each address, to the ports that are free towards this flow's server.
+  // Otherwise a tenant that closes connections at once could restrict every port towards it.
+  const uint64_t required_count =
+      1 + (is_dedicated ? 0 : (held_count + usage.restricted_count) / (alpha_ * address_count));
+  const auto search_addresses = [&](const auto& search) -> std::optional<PortIndex> {
+    for (uint32_t step = 0; step < address_count; ++step) {
+      if (const auto port = search(addresses[(first_position + step) % address_count])) return port;
+    }
+    return std::nullopt;
+  };
   uint32_t probe_budget = kMaxProbesPerChoice;
-  uint32_t restricted_count = 0;
-  for (uint32_t step = 0; step < address_count; ++step) {
-    const uint32_t address_index = addresses[(first_position + step) % address_count];
-    // A second threshold reserves unrestricted ports on every address. Otherwise a tenant that
-    // closes connections at once could restrict every free port towards one popular server.
-    const uint32_t count = pool_.GetCount(PortState::kUnrestricted, address_index);
-    if (is_dedicated ? count > 0
-                     : held_count + usage.restricted_count < alpha_ * address_count * count) {
-      const std::optional<Candidate>& candidate = candidates_[address_index];
-      if (candidate && pool_.IsLongUnrestricted(candidate->port)) return {candidate->port};
-      return {pool_.DrawUnrestrictedPort(address_index, random)};
+  uint32_t restricted_count = 0;  // Of the addresses whose samples have failed.
+  bool exceeds_share = false;
+  // A server gets a bitmap once samples fail for it, long before it has used the last ports.
+  const auto is_beyond_share = [&](uint32_t address_index) {
+    const std::span<const uint64_t> served = served_ports_.FindBitmap(address_index, flow.remote);
+    if (served.empty() || pool_.HasEligiblePorts(address_index, served, required_count)) {
+      return false;
     }
-    if (const auto port = FindRestrictedPort(address_index, flow.remote, probe_budget, random)) {
-      return {*port};
+    exceeds_share = exceeds_share || pool_.HasEligiblePorts(address_index, served, 1);
+    return true;
+  };
+  std::optional<PortIndex> port = search_addresses([&](uint32_t index) -> std::optional<PortIndex> {
+    const uint32_t unrestricted_count = pool_.GetCount(PortState::kUnrestricted, index);
+    const bool may_take_unrestricted = unrestricted_count >= required_count;
+    // While one server has used more ports than remain unrestricted, those are kept for its flows.
+    if (!may_take_unrestricted || served_ports_.GetMaxServedCount(index) > unrestricted_count) {
+      if (is_beyond_share(index)) return std::nullopt;
+      if (const auto sample = FindRestrictedPort(index, flow.remote, probe_budget, random)) {
+        return sample;
+      }
+      restricted_count += pool_.GetCount(PortState::kRestricted, index);
     }
-    restricted_count += pool_.GetCount(PortState::kRestricted, address_index);
+    if (!may_take_unrestricted) return std::nullopt;
+    const std::optional<Candidate>& candidate = candidates_[index];
+    if (candidate && pool_.IsLongUnrestricted(candidate->port)) return candidate->port;
+    return pool_.DrawUnrestrictedPort(index, random);
+  });
+  if (!port && restricted_count > kMaxProbesPerChoice - probe_budget) {
+    served_ports_.LoadBitmaps(queue_, flow.remote, addresses);
+    port = search_addresses([&](uint32_t index) -> std::optional<PortIndex> {
+      if (is_beyond_share(index)) return std::nullopt;
+      return pool_.FindRestrictedPort(index, served_ports_.FindBitmap(index, flow.remote), random);
+    });
   }
-  if (restricted_count > kMaxProbesPerChoice - probe_budget) {
-    const auto port = SearchAllRestrictedPorts(addresses, first_position, flow.remote, random);
-    if (port) return {*port};
-  }
-  const bool is_exhausted = is_dedicated || pool_.GetEnabledCount(PortState::kUnrestricted) == 0;
+  if (port) return {*port};
+  const bool is_exhausted =
+      is_dedicated || (!exceeds_share && pool_.GetEnabledCount(PortState::kUnrestricted) == 0);
   return {.refusal = is_exhausted ? PortRefusal::kExhausted : PortRefusal::kFairShare};
 }
 
@@ -247,18 +272,6 @@ std::optional<PortIndex> PortAllocator::FindRestrictedPort(uint32_t address_inde
   }
   if (oldest == nullptr) return std::nullopt;
   return oldest->port;
-}
-
-std::optional<PortIndex> PortAllocator::SearchAllRestrictedPorts(
-    std::span<const uint32_t> addresses, uint32_t first_position, Endpoint remote,
-    Random& random) const {
-  served_ports_.LoadBitmaps(queue_, remote, addresses);
-  for (uint32_t step = 0; step < addresses.size(); ++step) {
-    const uint32_t index = addresses[(first_position + step) % addresses.size()];
-    const auto port = pool_.FindRestrictedPort(index, served_ports_.GetBitmap(index), random);
-    if (port) return port;
-  }
-  return std::nullopt;
 }
 
 void PortAllocator::BindPort(PortIndex port, TenantId tenant) {

@@ -175,10 +175,6 @@ class PortAllocator {
   std::optional<PortIndex> FindOwnPort(const packet::FlowKey& flow, VmId vm) const;
   std::optional<PortIndex> FindRestrictedPort(uint32_t address_index, Endpoint remote,
                                               uint32_t& probe_budget, Random& random) const;
-  // Examines every restricted port of `addresses`, from the one at `first_position` on.
-  std::optional<PortIndex> SearchAllRestrictedPorts(std::span<const uint32_t> addresses,
-                                                    uint32_t first_position, Endpoint remote,
-                                                    Random& random) const;
   // Sets the state of `port`, and moves it from the usage of `old_tenant` to that of `new_tenant`.
   void ChangeState(PortIndex port, TenantId old_tenant, TenantId new_tenant, PortState state);
   // An unrestricted port counts for no tenant.

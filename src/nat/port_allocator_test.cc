@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <map>
 #include <set>
 
@@ -271,6 +272,59 @@ TEST(PortAllocatorTest, ChurnToOneServerLeavesPortsForAnotherTenantOfThatServer)
   EXPECT_GT(refused_count, 0);
   EXPECT_EQ(small_tenant_addresses.size(), 1);
 }
+
+// A large tenant churns beyond its share, and ordinary tenants connect to 200 other servers.
+struct ChurnTraffic {
+  uint8_t prefix_length = 32;
+  uint32_t churn_server_count = 1;
+  Duration churn_pause{};  // After each 10 s of churn.
+  uint32_t ordinary_tenant_count = 1;
+  Duration ordinary_start_time{};
+};
+
+class ChurnBesideOrdinaryTrafficTest : public testing::TestWithParam<ChurnTraffic> {};
+
+TEST_P(ChurnBesideOrdinaryTrafficTest, RefusesOnlyTheLargeTenant) {
+  const ChurnTraffic& traffic = GetParam();
+  TimedAllocator ports({}, traffic.prefix_length);
+  const uint32_t address_count = ports.allocator.GetPortSpace().GetAddressCount();
+  std::deque<std::tuple<Tick, PortIndex, packet::FlowKey>> sessions;
+  std::map<uint32_t, uint32_t> refusal_counts;  // By tenant.
+  uint32_t flow_count = 0;
+  const auto open_flows = [&](uint32_t count_per_address, uint32_t first_tenant,
+                              uint32_t tenant_count, uint32_t first_server, uint32_t server_count) {
+    for (uint32_t index = 0; index < count_per_address * address_count; ++index) {
+      const uint32_t tenant = first_tenant + ports.random.DrawBelow(tenant_count);
+      packet::FlowKey flow = MakeExampleFlow(++flow_count, tenant);
+      flow.remote.address.value += first_server + ports.random.DrawBelow(server_count);
+      const std::optional<PortIndex> port = ports.AllocatePort(flow);
+      if (port) sessions.emplace_back(ports.now + ToTickCount(10s), *port, flow);
+      if (!port) ++refusal_counts[tenant];
+    }
+  };
+  for (Duration time{}; time < 200s; time += kTickDuration) {
+    if (time % (10s + traffic.churn_pause) < 10s) {
+      open_flows(600, 1, 1, 0, traffic.churn_server_count);
+    }
+    open_flows(2, 2, 1, 0, 1);
+    if (time >= traffic.ordinary_start_time) {
+      open_flows(27, 3, traffic.ordinary_tenant_count, 10, 200);
+    }
+    for (; std::get<0>(sessions.front()) <= ports.now; sessions.pop_front()) {
+      ports.allocator.ReleasePort(ports.now, std::get<1>(sessions.front()),
+                                  std::get<2>(sessions.front()), kVm);
+    }
+    ports.AdvanceTime(kTickDuration);
+  }
+  EXPECT_THAT(refusal_counts, testing::ElementsAre(testing::Key(1)));
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    PortAllocatorTest, ChurnBesideOrdinaryTrafficTest,
+    testing::Values(ChurnTraffic{}, ChurnTraffic{.prefix_length = 31},
+                    ChurnTraffic{.churn_server_count = 2}, ChurnTraffic{.churn_pause = 16s},
+                    ChurnTraffic{.ordinary_tenant_count = 100},
+                    ChurnTraffic{.ordinary_tenant_count = 100, .ordinary_start_time = 40s}));
 
 TEST(PortAllocatorTest, SustainsThreeThousandDistinctFlowsPerSecondToOneServer) {
   TimedAllocator ports({}, 30);

@@ -172,6 +172,17 @@ std::optional<PortIndex> PortPool::FindRestrictedPort(uint32_t address_index,
   return std::nullopt;
 }
 
+bool PortPool::HasEligiblePorts(uint32_t address_index, std::span<const uint64_t> excluded_ports,
+                                uint64_t count) const {
+  const std::span<const Block> blocks = addresses_[address_index].blocks;
+  uint64_t eligible_count = GetCount(PortState::kUnrestricted, address_index);
+  for (size_t index = 0; index < blocks.size() && eligible_count < count; ++index) {
+    eligible_count += std::popcount(blocks[index].GetPortsInState(PortState::kRestricted) &
+                                    ~excluded_ports[index]);
+  }
+  return eligible_count >= count;
+}
+
 bool PortPool::IsLongUnrestricted(PortIndex port) const {
   const Location location = LocatePort(port);
   return (GetBlock(location).GetLongUnrestrictedPorts() & location.GetMask()) != 0;

@@ -67,6 +67,9 @@ class PortPool {
   std::optional<PortIndex> FindRestrictedPort(uint32_t address_index,
                                               std::span<const uint64_t> excluded_ports,
                                               Random& random) const;
+  // Whether the address has `count` ports that are unrestricted, or such restricted ones.
+  bool HasEligiblePorts(uint32_t address_index, std::span<const uint64_t> excluded_ports,
+                        uint64_t count) const;
   // Whether `port` is one that DrawUnrestrictedPort() prefers.
   bool IsLongUnrestricted(PortIndex port) const;
 

@@ -22,10 +22,10 @@ class ServedPorts {
   // replace the least recently loaded ones.
   void LoadBitmaps(const QuarantineQueue& queue, Endpoint remote,
                    std::span<const uint32_t> address_indexes);
-  // It must have been loaded last.
-  std::span<const uint64_t> GetBitmap(uint32_t address_index) const {
-    return bitmaps_.at(address_index).back().words;
-  }
+  // Empty unless it is loaded.
+  std::span<const uint64_t> FindBitmap(uint32_t address_index, Endpoint remote) const;
+  // The highest number of set bits in one bitmap of the address.
+  uint32_t GetMaxServedCount(uint32_t address_index) const;
 
   // Call it after `queue` has gained or lost `release`.
   void HandleChange(const QuarantineQueue& queue, const PortRelease& release) {
@@ -36,8 +36,12 @@ class ServedPorts {
   struct Bitmap {
     Endpoint remote;
     std::vector<uint64_t> words;
+    uint32_t served_count = 0;
+
+    void SetBit(uint32_t offset, bool has_served);
   };
 
+  std::span<const Bitmap> GetBitmaps(uint32_t address_index) const;
   void UpdateBit(const QuarantineQueue& queue, const PortRelease& release);
 
   uint32_t ports_per_address_;
