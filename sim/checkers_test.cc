@@ -197,6 +197,23 @@ TEST_F(CheckersTest, LostRepetitionOfAnAnsweredSyn) {
   ExpectViolation("P1: packet");
 }
 
+TEST_F(CheckersTest, CopyNeedsARetryOnlyAtTheStartOfASessionWithTheSameEndpoint) {
+  const Flow& flow = AdmitFlow({kFirstVm, Protocol::kUdp}, kPublic);
+  const auto needs_retry_after = [&](Duration delay) {
+    world_.RunFor(delay);
+    traffic_.SendPacket(flow, Side::kVm);
+    traffic_.RecordStrandedPacket(traffic_.packets().back().id, /*replica_start_time=*/Time());
+    return traffic_.packets().back().needs_retry;
+  };
+  EXPECT_FALSE(needs_retry_after(1s));
+  DeliverToServer(kPublic);
+  EXPECT_FALSE(needs_retry_after(1ms));
+  EXPECT_TRUE(needs_retry_after(settings_.timeouts.udp));
+  DeliverToServer(kPublic);
+  EXPECT_TRUE(needs_retry_after(1ms));
+  EXPECT_FALSE(needs_retry_after(100ms));
+}
+
 TEST_F(CheckersTest, RefusalOfADeliveredPacketWhileAnotherFlowLosesOne) {
   const Flow& admitted = AdmitFlow({kFirstVm}, kPublic);
   const Flow& lost = traffic_.OpenFlow({kFirstVm});

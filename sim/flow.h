@@ -32,6 +32,9 @@ struct Flow {
   std::optional<Endpoint> expired_endpoint;
   Time expired_send_deadline;
   Time admission_time = kNever;  // When the server first saw `public_endpoint`.
+  // When the server got the latest packet that was sent while the flow was not live. The session
+  // may be that young, even if it has the same endpoint as an earlier one.
+  Time session_start_time = kNever;
   // TCP: the VM has received the SYN-ACK. Otherwise: the server has received a packet.
   bool is_established = false;
   // The earliest time at which a correct gateway can expire the session: the send time of the last

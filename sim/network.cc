@@ -186,8 +186,10 @@ void Network::SendMessage(const Message& message, Scheduler::Task delivery) {
                               rule.queue_end_time);
     }
   }
-  if (send_observer_ && message.channel == Channel::kDatagram) {
-    send_observer_(message, transit.is_lost || holding_rule != nullptr);
+  if (message.channel == Channel::kDatagram) {
+    for (const SendObserver& observer : send_observers_) {
+      observer(message, transit.is_lost || holding_rule != nullptr);
+    }
   }
   if (transit.is_lost) return;
   if (holding_rule != nullptr) {

@@ -94,7 +94,7 @@ class Network {
     arrival_observers_.push_back(std::move(observer));
   }
   // `observer` gets each datagram when it is sent. One that a rule holds counts as lost.
-  void SetSendObserver(SendObserver observer) { send_observer_ = std::move(observer); }
+  void AddSendObserver(SendObserver observer) { send_observers_.push_back(std::move(observer)); }
   // For a plain packet between a node and kUpstream, the border router. Only the loss of a rule
   // that names kUpstream applies, because nothing beyond the gateway may delay a packet for long.
   // A packet that such a rule would hold, or delay for over `max_delay`, is lost instead.
@@ -122,7 +122,7 @@ class Network {
   World& world_;
   Impairment baseline_;
   std::vector<ArrivalObserver> arrival_observers_;
-  SendObserver send_observer_;
+  std::vector<SendObserver> send_observers_;
   std::map<RuleId, Rule> rules_;
   uint64_t next_rule_number_ = 0;
   absl::flat_hash_map<Endpoint, std::unique_ptr<Socket>> sockets_;

@@ -31,7 +31,7 @@ Simulation::Simulation(const Options& options)
       replica_checker_(*this, cluster_, traffic_) {
   network_.AddArrivalObserver(
       std::bind_front(&TransitChecker::RecordDatagram, &cluster_.transit_checker()));
-  network_.SetSendObserver(std::bind_front(&StrandedPackets::RecordDatagram, &stranded_packets_));
+  network_.AddSendObserver(std::bind_front(&StrandedPackets::RecordDatagram, &stranded_packets_));
   traffic_.SetAdmissionHandler([this](const Flow& flow) {
     replica_checker_.CheckFlow(flow);
     address_checker_.CheckAdmission(flow);

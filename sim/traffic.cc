@@ -87,7 +87,7 @@ void Traffic::RecordStrandedPacket(PacketId id, Time replica_start_time) {
                               packet.send_time - session_start_duration < replica_start_time;
   const bool is_session_new = flow.key.protocol == Protocol::kTcp ||
                               packet.send_time >= packet.flow_end_time || is_replica_new ||
-                              packet.send_time - session_start_duration < flow.admission_time;
+                              packet.send_time - session_start_duration < flow.session_start_time;
   packet.needs_retry |=
       packet.is_first_data || (packet.can_open_session && is_session_new && !packet.is_answered);
 }

@@ -81,6 +81,7 @@ void Traffic::ReceivePacket(std::optional<VmId> vm, Bytes bytes) {
 
 void Traffic::ObserveAtServer(const SentPacket& sent, Endpoint source) {
   Flow& flow = flows_[sent.flow->index];
+  if (sent.send_time >= sent.flow_end_time) flow.session_start_time = world_.now();
   if (flow.public_endpoint == source) return RefreshFlow(flow, sent);
   if (flow.public_endpoint && flow.IsClosed()) return;  // A late packet has opened a new session.
   if (sent.UsesExpiredEndpoint(source)) return;
@@ -88,7 +89,7 @@ void Traffic::ObserveAtServer(const SentPacket& sent, Endpoint source) {
   flow.expired_endpoint = std::exchange(flow.public_endpoint, source);
   flow.expired_send_deadline =
       std::min(flow.GetEndTime(), world_.now() - GetIdleTimeout(flow, timeouts_));
-  flow.admission_time = world_.now();
+  flow.admission_time = flow.session_start_time = world_.now();
   flow.is_established = flow.key.protocol != Protocol::kTcp;
   RefreshFlow(flow, sent);
   for (const Loss& loss : losses_) {

@@ -16,6 +16,9 @@ UsageChecker::UsageChecker(Simulation& simulation)
     : simulation_(simulation), cluster_(simulation.cluster()) {
   simulation.network().AddArrivalObserver(
       [this](Node node, MutableBytes datagram, Duration) { RecordArrival(node, datagram); });
+  simulation.network().AddSendObserver([this](const Message& message, bool is_lost) {
+    if (is_lost) RecordLostRelay(message);
+  });
   ScheduleCheck();
 }
 
@@ -55,6 +58,16 @@ void UsageChecker::RecordArrival(Node node, Bytes datagram) {
   transit.run_numbers.try_emplace(node, cluster_.GetWorker(node).run_number());
 }
 
+// An owner relays the packets that it has held in a handoff, and may then translate its own copies.
+void UsageChecker::RecordLostRelay(const Message& message) {
+  const Bytes packet = GetTunneledPacket(message.datagram);
+  if (packet.empty() || !kAllShards.Includes(message.from) || !kAllShards.Includes(message.to)) {
+    return;
+  }
+  const std::optional<PacketId> id = FindPacketTag(packet::ParsePacket(packet));
+  if (id && transits_.contains(*id)) transits_.at(*id).may_be_unbilled = true;
+}
+
 void UsageChecker::CollectCounts() {
   for (int number = 0; number < cluster_.GetShardCount(); ++number) {
     const Node shard = Node::Shard(number);
@@ -72,10 +85,11 @@ void UsageChecker::CollectCounts() {
 }
 
 bool UsageChecker::ResolveTransit(const SentPacket& packet, const Transit& transit) {
-  if (transit.may_be_unbilled) return true;
+  // Until the delivery, an arrival at the owner would create a new Transit that lacks the mark.
   if (packet.delivery_time == kNever) {
     return packet.send_time < simulation_.now() - kMaxTransitDuration;
   }
+  if (transit.may_be_unbilled) return true;
   for (const auto& [shard, run_number] : transit.run_numbers) {
     if (!cluster_.IsRunning(shard) || cluster_.GetWorker(shard).run_number() != run_number) {
       return true;

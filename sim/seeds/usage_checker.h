@@ -11,9 +11,9 @@
 namespace shardnat::sim {
 
 // Collects the shards' counts as their usage services do, and bounds them by what the network has
-// carried. A VM is billed for each delivered packet whose original has reached only owners, unless
-// a shard has stopped before the next collection. All VMs together are billed for at most the
-// originals that have reached a shard.
+// carried. A VM is billed for each delivered packet whose original has reached only owners and was
+// not lost between two shards, unless a shard has stopped before the next collection. All VMs
+// together are billed for at most the originals that have reached a shard.
 class UsageChecker {
  public:
   // It must not be destroyed while `simulation` runs.
@@ -33,6 +33,7 @@ class UsageChecker {
 
   void ScheduleCheck();
   void RecordArrival(Node node, Bytes datagram);
+  void RecordLostRelay(const Message& message);
   void CollectCounts();
   // Adds `packet` to `min_bytes_` if it must be billed. Returns false while that is not known.
   bool ResolveTransit(const SentPacket& packet, const Transit& transit);
