@@ -116,7 +116,13 @@ TEST_F(CloseRuleTest, NumbersEachConnectionAndSaysWhetherThePreviousOneHasClosed
 
   const tunnel::PacketMarks third = SendFromVm(tcp::kSyn, 7000, 0);
   EXPECT_GT(third.connection_number, second.connection_number);
-  EXPECT_FALSE(third.is_previous_closed);
+  EXPECT_TRUE(third.is_previous_closed);  // The second connect had no answer.
+}
+
+TEST_F(CloseRuleTest, SynAfterASynAckEndsNoSessionWhileTheVmMayHaveASocket) {
+  SendFromVm(tcp::kSyn, 99, 0);
+  SendToVm(kSynAck, 499, 100);
+  EXPECT_FALSE(SendFromVm(tcp::kSyn, 7000, 0).is_previous_closed);
 }
 
 // A NAT in the VM can give a second socket the tuple of an open connection.

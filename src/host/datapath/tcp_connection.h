@@ -44,6 +44,7 @@ struct TcpSegment {
 // Selects a flow's timeout.
 enum class FlowPhase : uint8_t { kOpen, kOpening, kHalfClosed, kClosed, kAnsweredDns };
 
+// kAfterClose also follows an unanswered connect. kNew may be on an established connection.
 enum class SynKind : uint8_t { kRetransmission, kNew, kAfterClose };
 
 // One tuple's connection, and its latest SYN. The two are separate until an endpoint accepts that
@@ -65,6 +66,7 @@ class TcpConnection {
       is_syn_pending_ = true;  // It keeps `syn_data_size_`: Linux omits Fast Open data here.
       return SynKind::kRetransmission;
     }
+    const bool has_ended = IsClosed() || IsConnectUnanswered();
     if (IsClosed() || !has_vm_acked_) *this = {};
     // The handshake's ACK can overtake a retransmission on another CPU.
     is_syn_late_ = has_syn_ && syn.sequence == syn_sequence_;
@@ -73,7 +75,7 @@ class TcpConnection {
     if (data_size > syn_data_size_) syn_data_size_ = data_size;
     has_syn_ = is_syn_pending_ = true;
     syn_sequence_ = syn.sequence;
-    return is_closed ? SynKind::kAfterClose : SynKind::kNew;
+    return has_ended ? SynKind::kAfterClose : SynKind::kNew;
   }
 
   // Whether the inbound `segment` is a SYN-ACK for the VM's latest SYN.
@@ -272,6 +274,10 @@ class TcpConnection {
   }
   bool MayRemoteLackSocket() const {
     return has_syn_ && FollowsSyn(remote_ack_) && !has_remote_sent_data_;
+  }
+  // After a SYN-ACK the VM may have an established socket, until its ACK is overdue.
+  bool IsConnectUnanswered() const {
+    return has_syn_ && !has_vm_acked_ && (!is_tracking_ || is_handshake_ack_overdue_);
   }
   bool IsRemoteFinAcked() const { return has_remote_fin_ && vm_ack_ == remote_fin_end_; }
 
