@@ -56,6 +56,37 @@ TEST(DnsTest, LateResponseToAQueryThatTheBuddyMissedIsDelivered) {
   EXPECT_TRUE(sim.IsResponseDelivered('b'));
 }
 
+// A repeated ID makes the host give up matching responses.
+TEST(DnsTest, MovedFlowNeedsNoBuddy) {
+  for (const auto& [next_id, has_query_before_fault] :
+       {std::pair('a', true), std::pair('a', false), std::pair('b', true), std::pair('b', false)}) {
+    DnsScenario sim;
+    sim.SendQuery('a');
+    sim.SendQuery(next_id);
+    sim.cluster().MoveVm(sim.GetVm(), Node::Host(1));
+    sim.RunFor(1s);
+    if (has_query_before_fault) sim.SendQuery('c');
+    sim.CutLinks({kAllShards}, {kStore});
+    sim.cluster().CrashNode(kShardB);
+    sim.RunFor(15s);
+    sim.SendQuery('d');
+    EXPECT_TRUE(sim.IsResponseDelivered('d'));
+  }
+}
+
+TEST(DnsTest, ExchangeThatContinuesAfterAMoveEndsWithItsLastResponse) {
+  DnsScenario sim;
+  sim.SendQuery('a');
+  sim.cluster().MoveVm(sim.GetVm(), Node::Host(1));
+  sim.RunFor(1s);
+  sim.SendQuery('b');
+  ASSERT_TRUE(sim.IsResponseDelivered('a'));
+  sim.RunFor(20s);
+  ASSERT_TRUE(sim.IsResponseDelivered('b'));
+  sim.RunFor(20s);
+  EXPECT_TRUE(sim.cluster().ListSessions(kShardA, sim.kSlice).empty());
+}
+
 TEST(DnsTest, OutstandingQuerySurvivesAChangeOfOwner) {
   for (const bool is_crash : {true, false}) {
     DnsScenario sim;

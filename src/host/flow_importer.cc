@@ -22,8 +22,11 @@ constexpr uint32_t MakeFormatWord(packet::Protocol protocol) {
 }
 
 SerializedFlow SerializeFlow(const FlowEntry& entry) {
+  // A notice may still arrive, so the tuple's next DNS query needs a new number.
+  const tunnel::FlowTag tag =
+      entry.id.IsDns() && entry.notice_count != 0 ? tunnel::kUnknownFlowTag : entry.GetFlowTag();
   SerializedFlow words{MakeFormatWord(entry.id.protocol), entry.number.move_counter,
-                       entry.number.counter_high, entry.number.counter_low, entry.flow_tag};
+                       entry.number.counter_high, entry.number.counter_low, tag};
   auto* state = reinterpret_cast<uint8_t*>(&words[kStateIndex]);
   entry.id.IsTcp() ? StoreUnaligned(state, entry.tcp) : StoreUnaligned(state, entry.dns);
   return words;
@@ -36,7 +39,7 @@ ExportedFlows ExportFlows(const FlowStore& flows, AttachmentKey attachment, bool
   flows.VisitEntries([&](const FlowEntry& entry) {
     if (entry.id.attachment != attachment) return;
     if (!entry.id.IsTcp() && !entry.dns.IsTracking()) {
-      exported.admitted_tuples.emplace_back(ToNumber(entry.id.tuple), entry.flow_tag);
+      exported.admitted_tuples.emplace_back(ToNumber(entry.id.tuple), entry.GetFlowTag());
     } else if (has_ended) {
       exported.connections.emplace_back(ToNumber(entry.id.tuple), SerializeFlow(entry));
     }

@@ -99,6 +99,15 @@ struct FlowEntry {
     return dns.IsAnswered() ? FlowPhase::kAnsweredDns : FlowPhase::kOpen;
   }
 
+  // Whether the host's packets can carry `number`, which an import may have set.
+  bool HasOwnNumber() const {
+    return number.IsSet() && number.move_counter == GetMoveCounter(id.attachment);
+  }
+  // The tag of the flow's session.
+  tunnel::FlowTag GetFlowTag() const {
+    return id.IsDns() && HasOwnNumber() ? number.counter_low : flow_tag;
+  }
+
   // Returns the marks for the packet's datagrams.
   tunnel::PacketMarks TrackOutbound(const FlowPacket& packet, PacketTime time) {
     const bool is_after_pause = RecordPacketTime(time.now);
@@ -119,8 +128,12 @@ struct FlowEntry {
     }
     if (!id.IsDns()) return {.is_answered = dns.has_reply(), .flow_tag = flow_tag};
     if (notice_count != 0) dns = {};
-    if (NeedsNextNumber()) TakeNextNumber(time);
     dns.TrackQuery(packet.has_header, packet.dns_id);
+    // An imported exchange continues with its tag, because a new number needs a commit.
+    if (notice_count == 0 && !HasOwnNumber() && flow_tag != tunnel::kUnknownFlowTag) {
+      return {.flow_tag = flow_tag};
+    }
+    if (NeedsNextNumber()) TakeNextNumber(time);
     return {.connection_number = number};
   }
 
@@ -188,10 +201,7 @@ struct FlowEntry {
     return has_paused;
   }
 
-  // A packet can carry only a number of its own attachment.
-  bool NeedsNextNumber() const {
-    return notice_count != 0 || number.move_counter != GetMoveCounter(id.attachment);
-  }
+  bool NeedsNextNumber() const { return notice_count != 0 || !HasOwnNumber(); }
 
   // Numbers are compared only within a tuple, and an entry outlasts its number's clock reading.
   void TakeNextNumber(PacketTime time) {
