@@ -95,7 +95,8 @@ TEST(FlowTagTest, FlowThatHasIdledOutRevivesNoDormantSession) {
     sim.cluster().CrashNode(kShardA);
     sim.RunFor(kShortExpiryTime);
     EXPECT_FALSE(sim.ProbeFlow(flow, side));
-    EXPECT_EQ(sim.cluster().ListSessions(kShardB, sim.kSlice).at(0).state, "dormant");
+    EXPECT_EQ(sim.cluster().ListSessions(kShardB, sim.kSlice).at(0).state,
+              protocol == Protocol::kTcp ? "ended" : "dormant");
   }
 }
 

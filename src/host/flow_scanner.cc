@@ -152,8 +152,8 @@ std::optional<Time> FlowScanner::CheckEntry(Time now, FlowSnapshot& entry) {
   if (now >= expiry_time) return std::nullopt;
 
   // Only the tag of a live flow may revive a dormant session.
-  if (now >= idle_end &&
-      std::exchange(entry.flow_tag, tunnel::kUnknownFlowTag) != tunnel::kUnknownFlowTag &&
+  if (now >= idle_end && entry.id.IsTcp() &&
+      std::exchange(entry.flow_tag, tunnel::kExpiredFlowTag) != tunnel::kExpiredFlowTag &&
       !flows_.ReplaceEntry(entry)) {
     return now;
   }

@@ -25,6 +25,7 @@ class FlowStore {
   struct Attachment {
     uint32_t share_index = 0;
     std::optional<tunnel::FlowTimeouts> timeouts;
+    Time start_time = kNever;    // Since when this agent knows that the VM's packets pass here.
     Time release_time = kNever;  // Of its entries, unless it is a VM's attachment by then.
   };
 

@@ -286,6 +286,8 @@ void HostAgent::HandleMessage(Time now, const AttachedVm& vm, const AttachedHead
       AdvanceSendClock(now, LoadUnaligned<tunnel::CoarseTime>(message.data()));
     } else if (message.size() == sizeof(tunnel::FlowTimeouts)) {
       scanner_.SetTimeouts(vm.GetKey(), LoadUnaligned<tunnel::FlowTimeouts>(message.data()));
+      Time& start_time = flows_.GetAttachment(vm.GetKey()).start_time;
+      start_time = std::min(start_time, now);
     }
     const bool was_pending = vm.state == AttachmentState::kPending;
     attachments_.RecordVerdict(header.attachment, type == MessageType::kAccepted);

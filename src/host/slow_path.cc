@@ -6,6 +6,22 @@
 #include "packet/responses.h"
 
 namespace shardnat::host {
+namespace {
+
+// An attachment that is older than the timeout has an entry for each live connection. So a later
+// entry that starts in mid-stream is that of an expired one.
+tunnel::FlowTag GetAnswerTag(const HostEntry& host, const FlowStore::Attachment& attachment,
+                             const FlowEntry& entry) {
+  if (!entry.id.IsTcp() || entry.flow_tag != tunnel::kUnknownFlowTag) return entry.GetFlowTag();
+  if (!attachment.timeouts || !entry.HasOwnNumber()) return tunnel::kLostFlowTag;
+  const Time complete_time = attachment.start_time + attachment.timeouts->tcp_established_ms * 1ms;
+  return entry.number.GetCounter() >
+                 tunnel::ToConnectionCounter(ReadSendClockNs(host, ToNanoseconds(complete_time)))
+             ? tunnel::kExpiredFlowTag
+             : tunnel::kLostFlowTag;
+}
+
+}  // namespace
 
 using packet::PacketKind;
 using packet::PacketView;
@@ -148,7 +164,7 @@ void SlowPath::AnswerQuery(Time now, const AttachedVm& vm, const AgentEvent& eve
   StartHeader(host, ToNanoseconds(now), key, tunnel::Type::kOutbound, header);
   header.hop.slice = event.slice;
   if (const std::optional<FlowSnapshot> entry = flows_.FindEntry(id)) {
-    header.SetMarks({.flow_tag = id.IsDns() ? entry->number.counter_low : entry->flow_tag});
+    header.SetMarks({.flow_tag = GetAnswerTag(host, flows_.GetAttachment(id.attachment), *entry)});
   }
   batch.AddDatagram(event.shard, SocketIndex::kPrimary, [&](tunnel::Buffer& buffer) {
     tunnel::AppendAttachedDatagram(tunnel::Type::kOutbound, header, key.key, answer, buffer);

@@ -38,6 +38,10 @@ bool LookupExecutor::TryReferPacket(Time now, const TransitPacket& packet) {
   return step.has_value();
 }
 
+void LookupExecutor::RejectEndedFlow(Time now, const TransitPacket& packet) {
+  TakeLookupStep(now, packet, ConcludeNoSession(packet));
+}
+
 void LookupExecutor::TakeLookupStep(Time now, const TransitPacket& packet, const LookupStep& step) {
   if (step.is_restart) context_.activity.Add(Activity::kLookupRestarted);
   if (step.is_repetition) context_.activity.Add(Activity::kLookupRepeated);
@@ -85,9 +89,10 @@ void LookupExecutor::RaiseVersionFloor(MapVersion version) {
 
 void LookupExecutor::ResetUnknownFlow(Time now, const TransitPacket& packet) {
   // A late segment of a closed connection must not cause a RST for a new one on the same tuple.
-  const bool may_be_reopened = table_.sessions().FindByFlow(packet.GetFlow()) != nullptr ||
-                               overflow_.MayHaveMoved(packet) ||
-                               queues_.HasSynAwaitingAdmission(packet.GetFlow());
+  const nat::Session* session = table_.sessions().FindByFlow(packet.GetFlow());
+  const bool may_be_reopened =
+      (session != nullptr ? !session->has_ended : overflow_.MayHaveMoved(packet)) ||
+      queues_.HasSynAwaitingAdmission(packet.GetFlow());
   if (may_be_reopened) {
     context_.drops.Add(Drop::kOutboundWithoutSession);
   } else {

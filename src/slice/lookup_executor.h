@@ -27,6 +27,8 @@ class LookupExecutor {
 
   // For an outbound `packet` that has no session in this slice.
   void ContinueLookup(Time now, TransitPacket& packet);
+  // For one whose session here has ended, and that cannot open the next.
+  void RejectEndedFlow(Time now, const TransitPacket& packet);
   // See PacketProcessor.
   bool TryReferPacket(Time now, const TransitPacket& packet);
   // Takes the steps whose barriers are committed.

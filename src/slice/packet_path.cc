@@ -126,6 +126,8 @@ void PacketPath::ExecuteVerdict(Time now, PacketVerdict verdict, TransitPacket& 
       return lookups_.ContinueLookup(now, packet);
     case PacketVerdict::kAdmit:
       return admission_.AdmitPacket(now, packet);
+    case PacketVerdict::kRejectEndedFlow:
+      return lookups_.RejectEndedFlow(now, packet);
     case PacketVerdict::kApplyCloseNotice:
       return close_notices_.ApplyNotice(now, packet.header.vm, ReadCloseNotice(packet).value(),
                                         session);
@@ -160,8 +162,7 @@ void PacketPath::ExecuteVerdict(Time now, PacketVerdict verdict, TransitPacket& 
       }
       return context_.drops.Add(Drop::kInboundWithoutSession);
     case PacketVerdict::kDropForUnusableSession:
-      return context_.drops.Add(packet.IsOutbound() ? Drop::kOutboundWithoutSession
-                                                    : Drop::kInboundWithoutSession);
+      return context_.drops.Add(Drop::kInboundWithoutSession);
   }
 }
 

@@ -25,11 +25,11 @@ PacketVerdict JudgeOutbound(const TransitPacket& packet, const nat::Session* ses
   if (session->vm != packet.header.vm && !can_open) return kLookUp;
   if (session->status != SessionStatus::kLive) return kWaitForSession;
   SHARDNAT_CHECK(session->vm == packet.header.vm);
-  if (session->has_ended) return can_open ? kAdmit : kDropForUnusableSession;
+  if (session->has_ended) return can_open ? kAdmit : kRejectEndedFlow;
   if (NeedsRenewalFor(*session, packet.view)) {
-    const bool has_idled_out = session->idle_state == nat::IdleState::kDormant && !can_open &&
-                               packet.header.marks.flow_tag != session->GetFlowTag();
-    return has_idled_out ? kDropForUnusableSession : kWaitForRenewal;
+    const bool may_have_expired = session->idle_state == nat::IdleState::kDormant && !can_open &&
+                                  packet.header.marks.flow_tag != session->GetFlowTag();
+    return may_have_expired ? kWaitForHost : kWaitForRenewal;
   }
   if (packet.view.kind != packet::PacketKind::kIcmpError && !IsFlowConfirmed(packet, *session)) {
     return kWaitForNumber;

@@ -11,14 +11,15 @@ namespace shardnat::slice {
 enum class PacketVerdict : uint8_t {
   kTranslate,
   kReassemble,
-  kLookUp,  // The flow may have a session on another slice, or may need one.
-  kAdmit,   // Admission revives or replaces the ended session.
+  kLookUp,           // The flow may have a session on another slice, or may need one.
+  kAdmit,            // Admission revives or replaces the ended session.
+  kRejectEndedFlow,  // As if it had no session.
   kApplyCloseNotice,
   kRecordHostOutage,
   kAnswerExpiredTtl,
   kWaitForSession,  // Until it is live or gone.
   kWaitForRenewal,
-  kWaitForHost,    // Until it says that the flow of a dormant session is live.
+  kWaitForHost,    // Until it says whether the flow of a dormant session is live.
   kWaitForNumber,  // Until a commit confirms the session for the packet's number or tag.
   kDropMalformed,
   kDropUnsupported,

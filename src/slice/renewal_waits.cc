@@ -16,10 +16,17 @@ void RenewalWaits::QueueForRenewal(Time now, const TransitPacket& packet, nat::S
 
 void RenewalWaits::HandleHostAnswer(Time now, tunnel::FlowTag tag, nat::Session& session) {
   const QueueKey key{WaitCause::kSessionCommit, table_.sessions().GetId(session)};
-  if (tag == tunnel::kUnknownFlowTag || tag != session.GetFlowTag() || queues_.GetCount(key) == 0)
-    return;
-  if (session.idle_state == nat::IdleState::kDormant)
-    table_.nat().tracker().StartRenewal(now, session);
+  // A tuple's next connection would have ended the session with its SYN.
+  const bool is_same_flow =
+      tag == session.GetFlowTag() || session.protocol == packet::Protocol::kTcp;
+  if (tag == tunnel::kUnknownFlowTag || !is_same_flow || queues_.GetCount(key) == 0) return;
+  if (session.idle_state == nat::IdleState::kDormant) {
+    if (tag == tunnel::kExpiredFlowTag && tag != session.GetFlowTag()) {
+      table_.nat().logger().EndSession(now, session, nat::EndReason::kIdleTimeout);
+    } else {
+      table_.nat().tracker().StartRenewal(now, session);
+    }
+  }
   queues_.ReleaseAllPackets(now, key, [this](Time release_time, TransitPacket& packet) {
     processor_.ProcessPacket(release_time, packet);
   });

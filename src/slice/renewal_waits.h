@@ -15,7 +15,8 @@ class RenewalWaits {
       : context_(context), table_(table), log_(log), queues_(queues), processor_(processor) {}
 
   void QueueForRenewal(Time now, const TransitPacket& packet, nat::Session& session);
-  // Releases the replies that wait for a dormant `session`, if its host has a live flow with `tag`.
+  // Renews a dormant `session` if its host's `tag` shows a live flow, or ends it if that has
+  // expired. Then releases the packets that have waited for the answer.
   void HandleHostAnswer(Time now, tunnel::FlowTag tag, nat::Session& session);
   void EndCommittedWaits(Time now, replication::LogIndex commit_index);
   void EndConfirmedWaits(Time now);

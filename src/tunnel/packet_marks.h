@@ -39,6 +39,10 @@ constexpr uint64_t ToConnectionCounter(uint64_t time_ns) { return time_ns >> 14;
 // connection is the `counter_low` of its SYN's number. See journal/flow-tags.md.
 using FlowTag = uint32_t;
 inline constexpr FlowTag kUnknownFlowTag = 0;
+// In place of a TCP connection's tag: its host knows that it was idle for its whole timeout.
+inline constexpr FlowTag kExpiredFlowTag = UINT32_MAX;
+// Only in a reachability answer: the connection has packets, and its host has met it in mid-stream.
+inline constexpr FlowTag kLostFlowTag = UINT32_MAX - 1;
 
 struct PacketMarks {
   // The wire form of all but the number's value and the tag.
@@ -63,7 +67,8 @@ struct PacketMarks {
 
   // Only on a SYN or a UDP packet, or on every fragment of one.
   ConnectionNumber connection_number;
-  // Only with a `connection_number`: the tuple's previous connection has closed.
+  // Only with a `connection_number`: the tuple's previous connection has closed, or its connect
+  // was never answered.
   bool is_previous_closed = false;
   // The packet has a TCP connection's first data or FIN.
   bool is_first_data = false;
