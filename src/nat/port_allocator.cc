@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <numeric>
 
 #include "absl/container/inlined_vector.h"
 #include "base/check.h"
@@ -45,7 +44,6 @@ PortAllocator::PortAllocator(Arena& arena, const TableStorage& storage, const Se
       same_remote_quarantine_(settings.port_quarantine_same_remote),
       alpha_(settings.fair_share_alpha),
       ports_(ports),
-      enabled_addresses_(ports.GetAddressCount()),
       hasher_(random),
       pool_(arena, ports),
       candidates_(ports.GetAddressCount()),
@@ -54,7 +52,7 @@ PortAllocator::PortAllocator(Arena& arena, const TableStorage& storage, const Se
       released_port_mask_(
           std::min(std::bit_ceil(GetPlannedPortCount(ports)), kMaxReleasedPortCount) - 1),
       released_ports_(arena.AllocateRandomAccessArray<ReleasedPort>(released_port_mask_ + 1)) {
-  std::iota(enabled_addresses_.begin(), enabled_addresses_.end(), 0);
+  ListAddressesFrom(0);
 }
 
 void PortAllocator::AddPrefix(Arena& arena, Ipv4Prefix prefix) {
@@ -62,16 +60,33 @@ void PortAllocator::AddPrefix(Arena& arena, Ipv4Prefix prefix) {
   ports_.AddPrefix(prefix);
   pool_.AddAddresses(arena, prefix.GetAddressCount());
   candidates_.resize(ports_.GetAddressCount());
-  for (uint32_t index = first_index; index < ports_.GetAddressCount(); ++index) {
-    enabled_addresses_.push_back(index);
+  ListAddressesFrom(first_index);
+}
+
+void PortAllocator::ListAddressesFrom(uint32_t first_index) {
+  for (std::vector<uint32_t>* indexes : {&all_addresses_, &enabled_addresses_}) {
+    for (uint32_t index = first_index; index < ports_.GetAddressCount(); ++index) {
+      indexes->insert(indexes->begin() + FindPosition(*indexes, index), index);
+    }
   }
+}
+
+uint32_t PortAllocator::FindPosition(std::span<const uint32_t> indexes, uint32_t index) const {
+  const auto get_address = [this](uint32_t other) { return ports_.addresses()[other]; };
+  return std::ranges::lower_bound(indexes, get_address(index), {}, get_address) - indexes.begin();
+}
+
+bool PortAllocator::IsUsable(TenantId tenant, uint32_t address_index) const {
+  const std::span<const uint32_t> addresses = GetUsableAddresses(tenant);
+  const uint32_t position = FindPosition(addresses, address_index);
+  return position < addresses.size() && addresses[position] == address_index;
 }
 
 void PortAllocator::SetEnabled(Ipv4Address address, bool is_enabled) {
   const uint32_t index = ports_.FindAddressIndex(address).value();
   if (pool_.IsEnabled(index) == is_enabled) return;
   pool_.SetEnabled(index, is_enabled);
-  const auto position = std::ranges::lower_bound(enabled_addresses_, index);
+  const auto position = enabled_addresses_.begin() + FindPosition(enabled_addresses_, index);
   if (is_enabled) {
     enabled_addresses_.insert(position, index);
   } else {
@@ -82,7 +97,7 @@ void PortAllocator::SetEnabled(Ipv4Address address, bool is_enabled) {
 void PortAllocator::AddTenantAddress(TenantId tenant, Ipv4Address address) {
   const uint32_t index = ports_.FindAddressIndex(address).value();
   std::vector<uint32_t>& indexes = tenant_addresses_[tenant];
-  indexes.insert(std::ranges::lower_bound(indexes, index), index);
+  indexes.insert(indexes.begin() + FindPosition(indexes, index), index);
 }
 
 double PortAllocator::GetMaxTenantUtilization() const {
@@ -109,21 +124,22 @@ std::span<const uint32_t> PortAllocator::GetUsableAddresses(TenantId tenant) con
 uint32_t PortAllocator::FindPreferredPosition(std::span<const uint32_t> addresses,
                                               const packet::FlowKey& flow) const {
   const uint32_t hash = HashAddressPair(flow);
-  const uint32_t index = hash % ports_.GetAddressCount();
-  if (addresses.size() == ports_.GetAddressCount()) return index;
+  const uint32_t rank = hash % ports_.GetAddressCount();
+  if (addresses.size() == ports_.GetAddressCount()) return rank;
   // Disabling an address moves only the flows that prefer it.
-  const auto found = std::ranges::lower_bound(addresses, index);
-  if (found != addresses.end() && *found == index) return found - addresses.begin();
+  const uint32_t position = FindPosition(addresses, all_addresses_[rank]);
+  if (position < addresses.size() && addresses[position] == all_addresses_[rank]) return position;
   return hash / ports_.GetAddressCount() % addresses.size();
 }
 
 PortAllocator::Choice PortAllocator::ChoosePort(const packet::FlowKey& flow, VmId vm,
-                                                Random& random, uint32_t address_offset) const {
+                                                Random& random, uint32_t address_offset,
+                                                bool may_reuse_port) const {
   const std::span<const uint32_t> addresses = GetUsableAddresses(flow.tenant);
   if (addresses.empty()) return {.refusal = PortRefusal::kExhausted};
   const uint32_t address_count = addresses.size();
   const uint32_t first_position = FindPreferredPosition(addresses, flow) + address_offset;
-  const std::optional<PortIndex> own_port = FindOwnPort(flow, vm);
+  const std::optional<PortIndex> own_port = may_reuse_port ? FindOwnPort(flow, vm) : std::nullopt;
 
   const TenantUsage usage = GetTenantUsage(flow.tenant);
   const uint64_t held_count = usage.bound_count + usage.quarantined_count;
@@ -235,7 +251,7 @@ std::optional<PortIndex> PortAllocator::FindOwnPort(const packet::FlowKey& flow,
   if (entry == nullptr || entry->flow_fingerprint != static_cast<uint32_t>(fingerprint) ||
       entry->release.tenant != flow.tenant || entry->release.remote != flow.remote ||
       pool_.GetState(port) == PortState::kBound ||
-      !std::ranges::binary_search(GetUsableAddresses(flow.tenant), ports_.GetAddressIndex(port))) {
+      !IsUsable(flow.tenant, ports_.GetAddressIndex(port))) {
     return std::nullopt;
   }
   return port;

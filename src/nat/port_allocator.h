@@ -81,8 +81,7 @@ class PortAllocator {
     return pool_.GetCount(PortState::kBound, ports_.FindAddressIndex(address).value());
   }
   bool MayUseAddress(TenantId tenant, Ipv4Address address) const {
-    return std::ranges::binary_search(GetUsableAddresses(tenant),
-                                      ports_.FindAddressIndex(address).value());
+    return IsUsable(tenant, ports_.FindAddressIndex(address).value());
   }
   bool HasUsableAddress(TenantId tenant) const { return !GetUsableAddresses(tenant).empty(); }
   // In a dedicated space, the highest PortUsage::GetUtilization() of one tenant's addresses.
@@ -90,9 +89,10 @@ class PortAllocator {
 
   // Returns the port that `flow` of `vm` recently released, or else a random eligible port, on the
   // same address for all flows between two hosts while that address has one. Changes nothing.
-  // The search starts `address_offset` addresses after the preferred one.
+  // The search starts `address_offset` addresses after the preferred one. Without
+  // `may_reuse_port`, the flow's former port is treated like any other.
   Choice ChoosePort(const packet::FlowKey& flow, VmId vm, Random& random,
-                    uint32_t address_offset = 0) const;
+                    uint32_t address_offset = 0, bool may_reuse_port = true) const;
   // Each address has a candidate: a random port that ChoosePort() tries first, so that its cache
   // lines can be loaded in advance. Call this after each choice of `port`. It replaces the
   // candidate of that address.
@@ -168,6 +168,11 @@ class PortAllocator {
   // The sorted indexes of the addresses that a new flow of `tenant` may get.
   std::span<const uint32_t> GetUsableAddresses(TenantId tenant) const;
   // Returns the position in the non-empty `addresses` that `flow` prefers.
+  // Adds the indexes from `first_index` on to `all_addresses_` and `enabled_addresses_`.
+  void ListAddressesFrom(uint32_t first_index);
+  // The position in the list `indexes` at which `index` is or belongs.
+  uint32_t FindPosition(std::span<const uint32_t> indexes, uint32_t index) const;
+  bool IsUsable(TenantId tenant, uint32_t address_index) const;
   uint32_t FindPreferredPosition(std::span<const uint32_t> addresses,
                                  const packet::FlowKey& flow) const;
   // The port that `flow` has released within the same-remote quarantine, if this replica knows
@@ -196,7 +201,10 @@ class PortAllocator {
   Duration same_remote_quarantine_;
   uint64_t alpha_;
   PortSpace ports_;
-  std::vector<uint32_t> enabled_addresses_;  // Sorted indexes, as are the lists below.
+  // These three list indexes in the order of their addresses. The indexes themselves follow the
+  // order in which a replica has learned the addresses, which differs between replicas.
+  std::vector<uint32_t> all_addresses_;
+  std::vector<uint32_t> enabled_addresses_;
   absl::flat_hash_map<TenantId, std::vector<uint32_t>> tenant_addresses_;
   FlowHasher hasher_;
   PortPool pool_;

@@ -74,6 +74,47 @@ TEST(PortAllocatorTest, AddedPrefixesServeFlowsAndKeepEveryIndex) {
   EXPECT_EQ(ExhaustPorts(ports, 1).size(), 14);
 }
 
+TEST(PortAllocatorTest, PreferredAddressDoesNotDependOnTheOrderOfAddedPrefixes) {
+  constexpr Ipv4Address kBase = Ipv4Address::FromOctets(198, 19, 0, 0);
+  const auto list_addresses = [&](const std::vector<Ipv4Prefix>& prefixes, bool disables_one) {
+    TimedAllocator ports({.last_port = 2047}, 32, {.can_grow = true});
+    for (const Ipv4Prefix prefix : prefixes) ports.allocator.AddPrefix(ports.arena, prefix);
+    ports.allocator.SetEnabled(kBase, !disables_one);
+    std::vector<Ipv4Address> addresses;
+    for (packet::FlowKey flow = MakeExampleFlow(1); addresses.size() < 100;) {
+      ++flow.remote.address.value;
+      const PortIndex port = ports.AllocatePort(flow).value();
+      addresses.push_back(ports.allocator.GetPortSpace().ToEndpoint(port).address);
+    }
+    return addresses;
+  };
+  // A learner adds a single address if its session precedes the snapshot's chunk with its prefix.
+  const std::vector<Ipv4Prefix> learned = {
+      {{kBase.value + 3}, 32}, {kBase, 31}, {{kBase.value + 2}, 32}};
+  for (const bool disables_one : {false, true}) {
+    const std::vector<Ipv4Address> expected = list_addresses({{kBase, 30}}, disables_one);
+    EXPECT_EQ(std::set(expected.begin(), expected.end()).size(), disables_one ? 4 : 5);
+    EXPECT_EQ(list_addresses(learned, disables_one), expected);
+  }
+}
+
+TEST(PortAllocatorTest, ReusedTupleGetsAnotherPortWhileItsFormerOneIsWithheld) {
+  constexpr Time kNow{100s};
+  const packet::FlowKey flow = MakeExampleFlow(1);
+  TestReplica owner{Settings()};
+  owner.StartOwning(kNow, Inheritance::kComplete);
+  Session& first = *owner.logger().Create(kNow, flow, kVm).session;
+  const Endpoint former_endpoint = first.GetPublicEndpoint();
+  owner.CommitLog(kNow);
+  owner.logger().Delete(first);
+  owner.CommitLog(kNow);
+  const SessionLogger::CreateResult result =
+      owner.logger().Create(kNow, flow, kVm, {}, kNoReferrer,
+                            [&](Endpoint endpoint) { return endpoint == former_endpoint; });
+  ASSERT_EQ(result.refusal, PortRefusal::kNone);
+  EXPECT_NE(result.session->GetPublicEndpoint(), former_endpoint);
+}
+
 TEST(PortAllocatorTest, DisabledAddressGetsNoFlowNotEvenOneThatReleasedItsPort) {
   TimedAllocator ports({.last_port = 1027, .fair_share_alpha = 1000}, 31);
   const PortIndex port = ports.AllocatePort(MakeExampleFlow(1)).value();

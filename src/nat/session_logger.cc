@@ -73,7 +73,8 @@ SessionLogger::CreateResult SessionLogger::Create(Time now, const packet::FlowKe
   for (int count = 0; count < kMaxPortDrawCount; ++count) {
     const PortAllocator::Choice choice = table_.ports().ChoosePort(
         flow, vm, random_,
-        /*address_offset=*/std::max(0, count + 1 - kPreferredAddressDrawCount));
+        /*address_offset=*/std::max(0, count + 1 - kPreferredAddressDrawCount),
+        /*may_reuse_port=*/count == 0);
     if (choice.refusal != PortRefusal::kNone) return {.refusal = choice.refusal};
     const Endpoint public_endpoint = table_.GetPortSpace().ToEndpoint(choice.port);
     table_.PrefetchEndpoint(public_endpoint);  // It is not always the one that was prefetched.

@@ -160,6 +160,7 @@ void SliceExporter::RunThread(const std::stop_token& stop_token) {
       change_.wait_for(lock, stop_token, wait_time,
                        [this] { return std::exchange(has_change_, false); });
       is_stopping = stop_token.stop_requested();
+      if (is_stopping && !must_withdraw_) return;
       if (!is_stopping && !std::ranges::all_of(workers_, &WorkerRoutes::is_known)) continue;
       if (!is_stopping) metrics = ComputeMetrics();
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <map>
 #include <memory>
@@ -36,8 +37,12 @@ class SliceExporter {
                         std::optional<SliceId> first_slice);
   // Whether the fabric may not have the latest announcements yet. Thread-safe.
   bool HasPendingRoutes();
-  // Withdraws every route, and ignores later announcements. Thread-safe.
-  void Stop() { thread_.request_stop(); }
+  // Withdraws every route, and ignores later announcements. Thread-safe. Without this call the
+  // routes outlast the exporter, as they do a crash, and the watchdog ends them.
+  void Stop() {
+    must_withdraw_ = true;
+    thread_.request_stop();
+  }
 
  private:
   struct WorkerRoutes {
@@ -57,6 +62,7 @@ class SliceExporter {
   const Duration propagation_time_;
   const io::RouteExporter exporter_;
   EventSink& events_;
+  std::atomic<bool> must_withdraw_ = false;
   std::mutex mutex_;
   std::condition_variable_any change_;
   bool has_change_ = false;

@@ -87,6 +87,38 @@ def test_terminated_shard_serves_until_its_withdrawal_has_propagated(start_clust
     wait_until(lambda: cluster.describe_node("shard-0")["state"] != "running", "shard-0 has exited")
 
 
+def test_shards_whose_shutdown_times_out_keep_their_routes(start_cluster, start_traffic):
+    cluster = start_cluster(fabric="bgp", shards=3, hosts=1, addresses_per_shard=1,
+                            settings={"shard:process.shutdown_timeout": "2s"})
+    traffic = start_traffic(cluster)
+    traffic.open_flows(30, protocols=["udp"])
+    time.sleep(2)  # For the XDP programs to get the host's next hop.
+    traffic.audit_flows()
+    cluster.crash_node("etcd-0")
+    shards = [cluster.describe_node(f"shard-{index}") for index in range(3)]
+    for shard in shards:
+        os.kill(shard["pid"], signal.SIGTERM)
+    for shard in shards:
+        wait_until(lambda: cluster.describe_node(shard["name"])["state"] != "running",
+                   f"{shard['name']} has exited")
+    time.sleep(1)  # For a withdrawal to reach the fabric.
+    traffic.audit_flows()
+
+
+@known_issue("the route watchdog does not learn that its slices have been removed")
+def test_forced_removal_ends_the_routes_of_a_dead_process(start_cluster):
+    cluster = start_cluster(fabric="bgp", shards=3, hosts=1, addresses_per_shard=1)
+    prefix, = (row["prefix"] for row in cluster.get_status()["slices"]
+               if row["native_shard"] == "shard-0")
+    route = prefix.removesuffix("/32")
+    assert route in list_bgp_route_words(cluster)
+    cluster.run("cluster", "kill", "shard-0")
+    cluster.wait_until_healthy(without=["shard-0"])
+    cluster.run("shard", "remove", "shard-0", "--force")
+    time.sleep(5)
+    check_promise(route not in list_bgp_route_words(cluster), f"{prefix} is still routed")
+
+
 @pytest.mark.parametrize("fault", ["crash", "kill"])
 def test_host_starts_while_the_first_slice_has_no_replica(start_cluster, start_traffic, fault):
     cluster = start_cluster(fabric="bgp", hosts=1, settings=ONE_BUDDY_SETTINGS)
