@@ -1,5 +1,7 @@
 // Each shard's network interface carries its own slices, but not those of a failed shard as well.
 
+#include <gtest/gtest-spi.h>
+
 #include "sim/scenarios/scenario.h"
 
 namespace shardnat::sim {
@@ -104,6 +106,25 @@ TEST(SaturatedNetworkTest, LossEndsAfterTheShardReturnsWithShortQueues) {
 // The round trip exceeds `ack_timeout`, also to the shard that returns.
 TEST(SaturatedNetworkTest, LossEndsAfterTheShardReturnsWithLongQueues) {
   ExpectRecoveryAfterTheShardReturns(8'500'000, 200ms, /*recovery_time=*/4s);
+}
+
+uint64_t CountOwnerChangesAfterAFailover(int bytes_per_second) {
+  SaturatedNetworkScenario sim(MakeOptions(/*shard_count=*/4, /*shards_per_machine=*/1),
+                               bytes_per_second, 50ms);
+  EXPECT_EQ(sim.CountLostPackets(500ms), 0);
+  const auto count_changes = [&] { return sim.GetCount("takeover") + sim.GetCount("handoff"); };
+  sim.cluster().CrashNode(Node::Shard(1));
+  sim.CountLostPackets(2s);
+  const uint64_t failover_count = count_changes();
+  sim.CountLostPackets(8s);
+  return count_changes() - failover_count;
+}
+
+// A known issue. Every survivor is saturated, so no move can help.
+TEST(SaturatedNetworkTest, SlicesStayOnSurvivorsThatCannotCarryTheLoad) {
+  ASSERT_EQ(CountOwnerChangesAfterAFailover(12'000'000), 0);
+  const uint64_t change_count = CountOwnerChangesAfterAFailover(7'000'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(change_count, 0), "change_count");
 }
 
 // A machine that got all lost slices would be saturated, and pass its own on to the next one.

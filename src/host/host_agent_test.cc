@@ -940,6 +940,23 @@ TEST_F(HostAgentTest, SavedMapYieldsToAnotherOfTheSameVersion) {
   EXPECT_EQ(agent_->maps().map()->slices().size(), 1);
 }
 
+// A known issue. A restore returns to the first map, and a change then reuses the host's version.
+TEST_F(HostAgentTest, RunningHostLeavesALostMapWhoseVersionIsReusedAtOnce) {
+  const placement::MapPointer backup = map_;
+  const auto adopts_map_after_restore = [&](Duration change_delay, size_t slice_count) {
+    map_server_ = {};
+    SetMap(backup);
+    RunFor(change_delay);
+    SetMap(*placement::CreateNextMap(*backup, placement::MakeSlices(slice_count)));
+    RunFor(10s);
+    return agent_->maps().map()->slices().size() == slice_count;
+  };
+  ASSERT_TRUE(adopts_map_after_restore(0s, 2));
+  ASSERT_TRUE(adopts_map_after_restore(6s, 3));
+  const bool is_adopted = adopts_map_after_restore(1s, 4);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_adopted), "is_adopted");
+}
+
 TEST_F(HostAgentTest, SendsEvenIfNoRouterHasAnswered) {
   for (Router& router : routers_) router.is_alive = false;
   StartAgent();

@@ -1,6 +1,7 @@
 #include "packet/reassembler.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -125,6 +126,24 @@ TEST_F(ReassemblerTest, RemainderOfAnOlderPacketDoesNotJoinOrSpoilTheNextOne) {
   EXPECT_EQ(AddFragment(fragments[2]), BuildDatagram('v'));
   EXPECT_EQ(GetDropCount(FragmentDrop::kWrongChecksum), 2);
   EXPECT_EQ(reassembler_.GetByteCount(), 0);
+}
+
+// A known issue. Only the first fragment has ports, and exchanged words keep a checksum.
+TEST_F(ReassemblerTest, FragmentOfAnotherFlowWithTheSameIdSizeAndSumIsNotJoined) {
+  const auto build_fragments = [](uint16_t port, const std::string& ending) {
+    return SplitPacket(ParsePacket(BuildPacket({.protocol = Protocol::kUdp,
+                                                .source = kExampleServer,
+                                                .destination = {kExampleVm.address, port},
+                                                .payload = std::string(2000, 'v') + ending,
+                                                .dont_fragment = false})));
+  };
+  const auto joins_foreign_ending = [&](const std::string& foreign_ending, uint64_t sender) {
+    AddFragment(build_fragments(1, "aabb").at(0), {}, sender);
+    return !AddFragment(build_fragments(2, foreign_ending).at(1), {}, sender).empty();
+  };
+  ASSERT_FALSE(joins_foreign_ending("aacc", /*sender=*/1));
+  const bool is_joined = joins_foreign_ending("bbaa", /*sender=*/2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_joined), "is_joined");
 }
 
 TEST_F(ReassemblerTest, RejectsBytesThatTheUdpChecksumDoesNotCover) {
