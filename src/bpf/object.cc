@@ -114,8 +114,8 @@ int Object::GetProgramDescriptor(const char* program_name) const {
                              : bpf_object__find_program_by_name(object_, program_name));
 }
 
-absl::StatusOr<uint32_t> Object::GetProgramId() const {
-  ASSIGN_OR_RETURN(const bpf_prog_info info, GetProgramInfo(GetProgramDescriptor()));
+absl::StatusOr<uint32_t> Object::GetProgramId(const char* program_name) const {
+  ASSIGN_OR_RETURN(const bpf_prog_info info, GetProgramInfo(GetProgramDescriptor(program_name)));
   return info.id;
 }
 

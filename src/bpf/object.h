@@ -44,7 +44,7 @@ class Object {
   int GetMapDescriptor(const char* map_name) const;
   // Without a name, that of the first program.
   int GetProgramDescriptor(const char* program_name = nullptr) const;
-  absl::StatusOr<uint32_t> GetProgramId() const;
+  absl::StatusOr<uint32_t> GetProgramId(const char* program_name = nullptr) const;
   // The memory of a SHARDNAT_BPF_ARRAY, until this object is destroyed.
   template <typename Entry>
   absl::StatusOr<std::span<Entry>> MapArray(const char* map_name) {

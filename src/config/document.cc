@@ -11,7 +11,6 @@
 namespace shardnat::config {
 namespace {
 
-constexpr size_t kMaxFileBytes = 1 << 20;
 constexpr size_t kMaxLineBytes = 8192;
 constexpr size_t kMaxKeyBytes = 128;
 
@@ -21,11 +20,7 @@ absl::Status VisitToml(const std::string& text, const std::string& origin,
                        const std::function<absl::Status(const toml::table&)>& visit) {
   constexpr size_t kBaseStackBytes = 8 << 20;
   constexpr size_t kStackBytesPerLevel = 1024;
-  for (const absl::string_view line : absl::StrSplit(text, '\n')) {
-    if (line.size() > kMaxLineBytes) {
-      return MakeInvalidArgument("{}: a line is longer than {} bytes", origin, kMaxLineBytes);
-    }
-  }
+  RETURN_IF_ERROR(CheckLineLengths(text, origin));
   const size_t stack_bytes = kBaseStackBytes + kStackBytesPerLevel * std::ranges::count(text, '.');
   return os::RunWithStackSize(stack_bytes, [&] {
     try {
@@ -92,10 +87,19 @@ absl::Status ApplyOverride(const std::string& assignment, Document& document) {
 
 }  // namespace
 
+absl::Status CheckLineLengths(const std::string& text, const std::string& origin) {
+  for (const absl::string_view line : absl::StrSplit(text, '\n')) {
+    if (line.size() > kMaxLineBytes) {
+      return MakeInvalidArgument("{}: a line is longer than {} bytes", origin, kMaxLineBytes);
+    }
+  }
+  return absl::OkStatus();
+}
+
 absl::StatusOr<Document> LoadDocument(const Source& source) {
   Document document;
   if (!source.path.empty()) {
-    ASSIGN_OR_RETURN(const std::string text, os::ReadFile(source.path, kMaxFileBytes));
+    ASSIGN_OR_RETURN(const std::string text, os::ReadFile(source.path, source.max_byte_count));
     const auto add_table = [&](const toml::table& table) { return AddNode("", table, document); };
     RETURN_IF_ERROR(VisitToml(text, source.path.string(), add_table));
   }

@@ -24,4 +24,7 @@ using Document = std::map<std::string, Value>;
 // quote or a bracket, and otherwise literal text.
 absl::StatusOr<Document> LoadDocument(const Source& source);
 
+// Fails if LoadDocument() would refuse a line of `text`. The error starts with `origin`.
+absl::Status CheckLineLengths(const std::string& text, const std::string& origin);
+
 }  // namespace shardnat::config

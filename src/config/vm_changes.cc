@@ -5,12 +5,15 @@
 #include <algorithm>
 #include <sstream>
 
+#include "config/document.h"
 #include "os/file.h"
 
 namespace shardnat::config {
 namespace {
 
 constexpr int kFormatVersion = 1;
+// Above the size of host::kMaxVmCount entries whose network namespaces have the longest path.
+constexpr size_t kMaxFileBytes = 256 << 20;
 
 }  // namespace
 
@@ -18,7 +21,8 @@ absl::StatusOr<VmChanges> VmChanges::Load(const std::filesystem::path& path) {
   VmChanges result;
   std::error_code error;
   if (!std::filesystem::exists(path, error) && !error) return result;
-  ASSIGN_OR_RETURN(TomlReader reader, TomlReader::Load({path}));
+  ASSIGN_OR_RETURN(TomlReader reader,
+                   TomlReader::Load({.path = path, .max_byte_count = kMaxFileBytes}));
   int version = 0;
   reader.Read("version", version);
   if (version != kFormatVersion) {
@@ -57,6 +61,8 @@ absl::Status VmChanges::Save(os::StateFile& file) const {
   }
   std::ostringstream text;
   text << toml::table{{"version", kFormatVersion}, {"vms", tables}} << '\n';
+  // The next start must be able to read it.
+  RETURN_IF_ERROR(CheckLineLengths(text.str(), "cannot save the attachments"));
   return file.Write(text.str());
 }
 

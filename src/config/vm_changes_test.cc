@@ -48,6 +48,27 @@ TEST(VmChangesTest, TapDeviceSurvivesARestart) {
   EXPECT_EQ(VmChanges::Load(path).value().ApplyTo({}), vms);
 }
 
+TEST(VmChangesTest, FileAboveTheLimitOfAConfigurationSurvivesARestart) {
+  const os::TemporaryDirectory directory;
+  const std::filesystem::path path = directory.GetPath() / "vms.toml";
+  std::vector<VmConfig> vms;
+  VmChanges changes;
+  for (uint64_t id = 1; id <= 300; ++id) {
+    vms.emplace_back(MakeVm(id)).device.network_namespace += std::string(4000, 'x');
+    ASSERT_TRUE(changes.AttachVm(vms.back(), {}).ok());
+  }
+  os::StateFile file(path);
+  ASSERT_TRUE(changes.Save(file).ok());
+  ASSERT_GT(file_size(path), Source().max_byte_count);
+  EXPECT_EQ(VmChanges::Load(path).value().ApplyTo({}), vms);
+
+  VmConfig unreadable = MakeVm(301);
+  unreadable.device.network_namespace += std::string(2000, '\1');  // Each is escaped.
+  ASSERT_TRUE(changes.AttachVm(unreadable, {}).ok());
+  EXPECT_FALSE(changes.Save(file).ok());
+  EXPECT_EQ(VmChanges::Load(path).value().ApplyTo({}), vms);
+}
+
 TEST(VmChangesTest, GreaterMoveCounterWins) {
   VmChanges changes;
   ASSERT_TRUE(changes.DetachVm(VmId{1}, {MakeVm(1)}).ok());

@@ -38,9 +38,10 @@ FrameHead MakeDatagram(const char* destination, uint16_t port = 53, packet::Pack
   return MakeFrame("0800", packet::BuildPacket(spec));
 }
 
-FrameHead MakeArp(std::string_view operation, std::string_view target) {
-  return MakeFrame("0806000108000604" + std::string(operation) +
-                   "5254001234560a000002000000000000" + std::string(target));
+FrameHead MakeArp(std::string_view operation, std::string_view target,
+                  std::string_view sender = "0a000002") {
+  return MakeFrame("0806000108000604" + std::string(operation) + "525400123456" +
+                   std::string(sender) + "000000000000" + std::string(target));
 }
 
 TEST(VmFrameRulesTest, SwitchGetsOnlyDhcpAndTheListedPrefixes) {
@@ -52,8 +53,8 @@ TEST(VmFrameRulesTest, SwitchGetsOnlyDhcpAndTheListedPrefixes) {
       {"previous address", MakeDatagram("9.255.255.255"), kForGateway},
       {"resolver", MakeDatagram("169.254.169.253"), kForSwitch},
       {"zero address", MakeDatagram("0.0.0.0"), kForGateway},
-      {"DHCP broadcast", MakeDatagram("255.255.255.255", 67), kForSwitch},
-      {"DHCP renewal", MakeDatagram("169.254.0.1", 67), kForSwitch},
+      {"DHCP broadcast", MakeDatagram("255.255.255.255", 67), kSwitchBroadcast},
+      {"DHCP renewal", MakeDatagram("169.254.0.1", 67), kSwitchBroadcast},
       {"DHCP to the underlay", MakeDatagram("100.64.0.5", 67), kForGateway},
       {"DHCP with options", MakeDatagram("169.254.0.1", 67, {.ip_options = {0, 68, 0, 67}}),
        kForGateway},
@@ -62,6 +63,11 @@ TEST(VmFrameRulesTest, SwitchGetsOnlyDhcpAndTheListedPrefixes) {
       {"ARP reply", MakeArp("0002", "a9fe0001"), kForSwitch},
       {"local ARP", MakeArp("0001", "0a000003"), kForSwitch},
       {"ARP for the underlay", MakeArp("0001", "64400005"), kUnsupported},
+      {"reply to an unlisted DHCP server", MakeArp("0002", "0a010001"), kForSwitch},
+      {"reply for another address", MakeArp("0002", "0a010001", "0a000003"), kUnsupported},
+      {"reply to a probe", MakeArp("0002", "00000000"), kForSwitch},
+      {"container's reply to a probe", MakeArp("0002", "00000000", "0a000003"), kForSwitch},
+      {"unlisted reply to a probe", MakeArp("0002", "00000000", "64400005"), kUnsupported},
       {"RARP", MakeFrame("8035"), kForSwitch},
       {"IPv6", MakeFrame("86dd"), kUnsupported},
       {"VLAN", MakeFrame("810000010800"), kUnsupported}};
@@ -70,6 +76,16 @@ TEST(VmFrameRulesTest, SwitchGetsOnlyDhcpAndTheListedPrefixes) {
     const FrameHead::Class tun_class = frame.Classify({});
     EXPECT_TRUE(tun_class == kForGateway || tun_class == kUnsupported) << name;
   }
+}
+
+TEST(VmFrameRulesTest, SwitchGetsRepliesToTheGatewayUntilTheVmIsAnnounced) {
+  FrameRules rules = MakeRules({});
+  FrameHead reply = MakeArp("0002", "a9fe0001");
+  std::ranges::copy(absl::HexStringToBytes("0200a9fe0001"), reply.data());
+  EXPECT_EQ(reply.Classify(rules), kForSwitch);
+  rules.is_announced = true;
+  EXPECT_EQ(reply.Classify(rules), kGatewayArpReply);
+  EXPECT_EQ(MakeArp("0002", "a9fe0001").Classify(rules), kForSwitch);
 }
 
 TEST(VmFrameRulesTest, AnswersArpWithTheGatewaysMacAddress) {
@@ -89,7 +105,10 @@ TEST(VmFrameRulesTest, NoChangeOfAFrameReachesAnUnlistedAddress) {
     FrameHead frame = MakeDatagram(round % 2 == 0 ? "255.255.255.255" : "10.0.0.3", 67);
     for (int count = 0; count < 3; ++count)
       frame.data()[random.DrawBelow(FrameHead::kSize)] = random();
-    if (frame.Classify(rules) != kForSwitch || Load16(frame.data() + 12) == 0x8035) continue;
+    const FrameHead::Class frame_class = frame.Classify(rules);
+    if ((frame_class != kForSwitch && frame_class != kSwitchBroadcast) ||
+        Load16(frame.data() + 12) == 0x8035)
+      continue;
     ++switched_count;
     const packet::PacketBuffer bytes(frame.data() + 14, frame.data() + FrameHead::kSize);
     const uint32_t destination = Load32(&bytes[packet::ipv4::kDestinationOffset]);

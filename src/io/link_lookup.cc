@@ -4,6 +4,7 @@
 #include <net/if.h>
 #include <net/if_arp.h>
 // After <net/if.h>, with which it conflicts otherwise.
+#include <linux/if.h>
 #include <linux/if_bonding.h>
 #include <linux/if_ether.h>
 #include <linux/rtnetlink.h>
@@ -13,18 +14,6 @@
 
 namespace shardnat::io {
 namespace {
-
-// Returns 0 if the attribute is missing.
-template <typename Number>
-Number ReadNumber(Bytes attributes, uint16_t type) {
-  const Bytes value = FindAttribute(attributes, type);
-  return value.size() == sizeof(Number) ? LoadUnaligned<Number>(value.data()) : 0;
-}
-
-std::string_view ReadString(Bytes attributes, uint16_t type) {
-  const std::string_view value = AsStringView(FindAttribute(attributes, type));
-  return value.substr(0, value.find('\0'));
-}
 
 Link ParseLink(const nlmsghdr& reply) {
   const Bytes attributes = GetAttributes(reply, sizeof(ifinfomsg));
@@ -39,6 +28,8 @@ Link ParseLink(const nlmsghdr& reply) {
   const std::string_view kind = ReadString(info, IFLA_INFO_KIND);
   const Bytes data = FindAttribute(info, IFLA_INFO_DATA);
   link.is_tap_or_veth = (kind == "tun" || kind == "veth") && header->ifi_type == ARPHRD_ETHER;
+  if (kind == "veth") link.peer_index = ReadNumber<uint32_t>(attributes, IFLA_LINK);
+  link.has_carrier = (header->ifi_flags & IFF_LOWER_UP) != 0;
   link.has_master = ReadNumber<uint32_t>(attributes, IFLA_MASTER) != 0;
   if (kind == "vlan" && ReadNumber<uint16_t>(data, IFLA_VLAN_PROTOCOL) == htons(ETH_P_8021Q) &&
       FindAttribute(attributes, IFLA_LINK_NETNSID).empty()) {
@@ -58,6 +49,25 @@ Link ParseLink(const nlmsghdr& reply) {
 }
 
 }  // namespace
+
+absl::StatusOr<Link> FindLink(uint32_t index) {
+  ASSIGN_OR_RETURN(NetlinkSocket netlink, NetlinkSocket::Open());
+  netlink.BeginRequest(RTM_GETLINK, 0, ifinfomsg{.ifi_index = static_cast<int>(index)});
+  Link link;
+  RETURN_IF_ERROR(netlink.SendRequest(fmt::format("cannot find the device with index {}", index),
+                                      [&](const nlmsghdr& reply) { link = ParseLink(reply); }));
+  return link;
+}
+
+absl::Status SetLinkState(uint32_t index, bool is_up) {
+  ASSIGN_OR_RETURN(NetlinkSocket netlink, NetlinkSocket::Open());
+  netlink.BeginRequest(RTM_SETLINK, 0,
+                       ifinfomsg{.ifi_index = static_cast<int>(index),
+                                 .ifi_flags = is_up ? uint32_t{IFF_UP} : 0U,
+                                 .ifi_change = IFF_UP});
+  return netlink.SendRequest(
+      fmt::format("cannot set the device with index {} {}", index, is_up ? "up" : "down"));
+}
 
 absl::StatusOr<LinkStack> FindLinkStack(const std::string& name) {
   ASSIGN_OR_RETURN(NetlinkSocket netlink, NetlinkSocket::Open());

@@ -16,7 +16,9 @@ struct Link {
   uint32_t xdp_program_id = 0;  // 0 without a program.
   bool has_generic_xdp = false;
   bool is_tap_or_veth = false;
-  bool has_master = false;  // Such as a bridge.
+  uint32_t peer_index = 0;   // Of a veth device, in the peer's network namespace.
+  bool has_carrier = false;  // Only if it is up.
+  bool has_master = false;   // Such as a bridge.
 
   // Set for an IEEE 802.1Q VLAN whose parent is in the same network namespace.
   uint16_t vlan_id = 0;
@@ -37,7 +39,9 @@ struct LinkStack {
   std::vector<Link> receivers;
 };
 
-// `name` is an interface of the current network namespace.
+// These act on the current network namespace.
+absl::StatusOr<Link> FindLink(uint32_t index);
+absl::Status SetLinkState(uint32_t index, bool is_up);
 absl::StatusOr<LinkStack> FindLinkStack(const std::string& name);
 
 }  // namespace shardnat::io

@@ -5,6 +5,15 @@
 #include "os/system_error.h"
 
 namespace shardnat::io {
+namespace {
+
+int CallHandler(const nlmsghdr* message, void* handler) {
+  if (const auto& function = *static_cast<NetlinkSocket::ReplyHandler*>(handler))
+    function(*message);
+  return MNL_CB_OK;
+}
+
+}  // namespace
 
 absl::StatusOr<NetlinkSocket> NetlinkSocket::Open(int protocol) {
   NetlinkSocket netlink;
@@ -22,23 +31,21 @@ absl::StatusOr<NetlinkSocket> NetlinkSocket::Open(int protocol) {
 }
 
 absl::Status NetlinkSocket::SendRequest(std::string_view error_context, ReplyHandler handler) {
-  const auto call_handler = [](const nlmsghdr* reply, void* data) {
-    if (const ReplyHandler& function = *static_cast<ReplyHandler*>(data)) function(*reply);
-    return MNL_CB_OK;
-  };
   const auto* request = reinterpret_cast<const nlmsghdr*>(buffer_.data());
   ssize_t result = mnl_socket_sendto(socket_.get(), request, request->nlmsg_len);
   while (result > 0) {  // mnl_cb_run() returns 0 at the ack, or at the end of a dump.
     result = mnl_socket_recvfrom(socket_.get(), buffer_.data(), buffer_.size());
     if (result < 0) break;
-    result = mnl_cb_run(buffer_.data(), result, /*seq=*/0, /*portid=*/0, call_handler, &handler);
+    result = mnl_cb_run(buffer_.data(), result, /*seq=*/0, /*portid=*/0, CallHandler, &handler);
   }
   return os::CheckSystemCall(result, "{}", error_context);
 }
 
 absl::Status NetlinkSocket::JoinGroup(int group) {
-  RETURN_IF_ERROR(os::CheckSystemCall(mnl_socket_bind(socket_.get(), 0, MNL_SOCKET_AUTOPID),
-                                      "cannot bind a netlink socket"));
+  if (mnl_socket_get_portid(socket_.get()) == 0) {
+    RETURN_IF_ERROR(os::CheckSystemCall(mnl_socket_bind(socket_.get(), 0, MNL_SOCKET_AUTOPID),
+                                        "cannot bind a netlink socket"));
+  }
   return os::CheckSystemCall(
       mnl_socket_setsockopt(socket_.get(), NETLINK_ADD_MEMBERSHIP, &group, sizeof(group)),
       "cannot join the netlink group {}", group);
@@ -50,6 +57,17 @@ bool NetlinkSocket::WaitForNotification(Duration timeout) {
   while (recv(entry.fd, nullptr, 0, MSG_DONTWAIT) >= 0) {
   }
   return true;
+}
+
+bool NetlinkSocket::ReadNotifications(ReplyHandler handler) {
+  bool is_complete = true;
+  while (true) {
+    const ssize_t size =
+        recv(mnl_socket_get_fd(socket_.get()), buffer_.data(), buffer_.size(), MSG_DONTWAIT);
+    if (size < 0 && errno != ENOBUFS) return is_complete;
+    if (size < 0) is_complete = false;
+    if (size > 0) mnl_cb_run(buffer_.data(), size, /*seq=*/0, /*portid=*/0, CallHandler, &handler);
+  }
 }
 
 Bytes GetAttributes(const nlmsghdr& message, size_t header_size) {
@@ -67,6 +85,11 @@ Bytes FindAttribute(Bytes attributes, uint16_t type) {
             mnl_attr_get_payload_len(attribute)};
   }
   return {};
+}
+
+std::string_view ReadString(Bytes attributes, uint16_t type) {
+  const std::string_view value = AsStringView(FindAttribute(attributes, type));
+  return value.substr(0, value.find('\0'));
 }
 
 std::optional<uint32_t> FindUint32Attribute(const nlmsghdr& message, size_t header_size,

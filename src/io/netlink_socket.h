@@ -39,6 +39,8 @@ class NetlinkSocket {
   // Discards the notifications that have arrived, or else the next within `timeout`. Returns
   // whether there was one.
   bool WaitForNotification(Duration timeout);
+  // Passes the notifications that have arrived to `handler`. Returns false if some were lost.
+  bool ReadNotifications(ReplyHandler handler);
 
  private:
   // The kernel's dumps use datagrams of up to this size.
@@ -54,6 +56,13 @@ class NetlinkSocket {
 Bytes GetAttributes(const nlmsghdr& message, size_t header_size);
 // Returns the payload of the attribute `type`, which is empty if there is none.
 Bytes FindAttribute(Bytes attributes, uint16_t type);
+// Returns 0 if the attribute is missing.
+template <typename Number>
+Number ReadNumber(Bytes attributes, uint16_t type) {
+  const Bytes value = FindAttribute(attributes, type);
+  return value.size() == sizeof(Number) ? LoadUnaligned<Number>(value.data()) : 0;
+}
+std::string_view ReadString(Bytes attributes, uint16_t type);
 // Returns the 32-bit attribute `type` of `message`, whose fixed part has `header_size` bytes.
 std::optional<uint32_t> FindUint32Attribute(const nlmsghdr& message, size_t header_size,
                                             uint16_t type);

@@ -37,6 +37,7 @@ RouteEntry ParseRouteEntry(const nlmsghdr& reply) {
     const auto gateway =
         ParseGateway(hops.first(hop.rtnh_len).subspan(sizeof(hop)), hop.rtnh_ifindex);
     if (gateway && (hop.rtnh_flags & RTNH_F_DEAD) == 0) entry.gateways.push_back(*gateway);
+    entry.multipath_indexes.push_back(hop.rtnh_ifindex);
     hops = hops.subspan(hop.rtnh_len);
   }
   return entry;
@@ -79,9 +80,10 @@ absl::StatusOr<Route> FindRoute(NetlinkSocket& netlink, Ipv4Address destination,
   return route;
 }
 
-absl::StatusOr<RouteEntry> FindRouteEntry(NetlinkSocket& netlink, Ipv4Address destination) {
+absl::StatusOr<RouteEntry> FindRouteEntry(NetlinkSocket& netlink, Ipv4Address destination,
+                                          std::optional<PacketOrigin> origin) {
   RouteEntry entry;
-  RETURN_IF_ERROR(RequestRoute(netlink, destination, std::nullopt, RTM_F_FIB_MATCH,
+  RETURN_IF_ERROR(RequestRoute(netlink, destination, origin, RTM_F_FIB_MATCH,
                                [&](const nlmsghdr& reply) { entry = ParseRouteEntry(reply); }));
   return entry;
 }

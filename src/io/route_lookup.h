@@ -33,20 +33,22 @@ struct Route {
 
 // An entry of a routing table, which may have several next hops.
 struct RouteEntry {
-  uint8_t protocol = 0;           // Who has installed it, such as RTPROT_BIRD.
-  std::vector<Gateway> gateways;  // Without those that the kernel knows to be dead.
+  uint8_t protocol = 0;                     // Who has installed it, such as RTPROT_BIRD.
+  std::vector<Gateway> gateways;            // Without those that the kernel knows to be dead.
+  std::vector<uint32_t> multipath_indexes;  // The interfaces of all next hops, if it has several.
 };
 
-// Where a packet comes from that the kernel forwards.
+// Where a packet comes from.
 struct PacketOrigin {
-  uint32_t interface_index = 0;
+  uint32_t interface_index = 0;  // 0 for the machine's own packet.
   Ipv4Address source;
 };
 
 // The route that the kernel would use. Without `origin`, that is for the machine's own packet.
 absl::StatusOr<Route> FindRoute(NetlinkSocket& netlink, Ipv4Address destination,
                                 std::optional<PacketOrigin> origin = std::nullopt);
-// The entry from which the kernel selects the route for the machine's own packet.
-absl::StatusOr<RouteEntry> FindRouteEntry(NetlinkSocket& netlink, Ipv4Address destination);
+// The entry from which the kernel selects the route for such a packet.
+absl::StatusOr<RouteEntry> FindRouteEntry(NetlinkSocket& netlink, Ipv4Address destination,
+                                          std::optional<PacketOrigin> origin = std::nullopt);
 
 }  // namespace shardnat::io

@@ -7,7 +7,6 @@
 #include "bpf/pin_directory.h"
 #include "os/clock.h"
 #include "server/signals.h"
-#include "server/tun_bridge.h"
 
 namespace shardnat::server {
 namespace {
@@ -15,6 +14,7 @@ namespace {
 constexpr uint16_t kDefaultPort =
     7398;  // Below the ports of a shard or router on the same machine.
 constexpr Duration kDiskPollInterval = 5ms;
+constexpr Duration kRepairReportDuration = 10min;
 
 // Returns the ids of the entries of `vms` that are not in `old_vms`.
 std::set<VmId> FindChangedVms(const std::vector<config::VmConfig>& old_vms,
@@ -38,11 +38,6 @@ std::optional<tunnel::AttachmentToken> FindAttachment(const std::vector<config::
 void ReportWarning(EventSink& events, const std::string& name, const absl::Status& status) {
   if (!status.ok())
     events.ReportEvent({Event::Severity::kWarning, name, std::string(status.message())});
-}
-
-void ReportDeviceError(EventSink& events, const absl::Status& status) {
-  if (status.ok()) return;
-  events.ReportEvent({Event::Severity::kError, "vm_device_failed", std::string(status.message())});
 }
 
 // Empty if the agent has no such directory.
@@ -85,7 +80,13 @@ absl::Status HostServer::UnloadDataPath(config::HostConfig config) {
     return MakeFailedPrecondition("stop the agent first: {}",
                                   std::string(socket.status().message()));
   }
-  return host::KernelDataPath::Unload(config.node.bpf_directory / config.node.name, config.core.id);
+  const absl::StatusOr<config::VmChanges> changes = config::VmChanges::Load(config.vm_changes_file);
+  absl::Status status = DisconnectTunDevices(
+      config.core.id, changes.value_or(config::VmChanges()).ApplyTo(config.vms));
+  status.Update(
+      host::KernelDataPath::Unload(config.node.bpf_directory / config.node.name, config.core.id));
+  status.Update(changes.status());
+  return status;
 }
 
 absl::Status HostServer::StartAgent() {
@@ -117,16 +118,24 @@ absl::Status HostServer::StartAgent() {
           .report_map = [this](const placement::MapPointer& map) { saved_map_->SetMap(map); }},
       Random::CreateFromEntropy(), data_path_->tables(), data_path_->copies(), worker->GetSender(),
       GetEventSink(), *data_path_);
-  ASSIGN_OR_RETURN(devices_, OpenDevices(changes_.ApplyTo(config.vms), /*required_vms=*/{}));
-  RETURN_IF_ERROR(switch_.emplace(*data_path_).SetVms(devices_, *agent));
+  ASSIGN_OR_RETURN(io::LinkMonitor monitor, io::LinkMonitor::Open());
+  const auto report_repair = std::bind_front(&HostServer::ReportRepair, this);
+  devices_.emplace(
+      VmDeviceManager::Options{.host = config.core.id,
+                               .mtu = wire::GetTunnelMtu(config.core.link.underlay_mtu),
+                               .underlay_address = config.node.listen.address,
+                               .run_on_worker = std::bind_front(&HostServer::RunOnWorker, this, 0),
+                               .report_repair = report_repair},
+      std::move(monitor), *data_path_, GetEventSink());
+  RETURN_IF_ERROR(devices_->LoadVms(changes_.ApplyTo(config.vms), *agent));
 
   // Even new tables are complete now, so the programs can replace those of an earlier agent. The
   // underlay's come first: a flow's entry must see all packets after the VM's that has created it.
-  RETURN_IF_ERROR(
-      underlay_.emplace(*data_path_, config.uses_xdp, GetEventSink()).Refresh(config.core));
-  for (const auto& [id, device] : devices_) {
-    ReportDeviceError(GetEventSink(), ConnectVmDevice(device, *data_path_));
-  }
+  underlay_.emplace(
+      HostUnderlay::Options{config.node.listen.address, config.uses_xdp, report_repair},
+      *data_path_, GetEventSink());
+  RefreshUnderlay();
+  devices_->ConnectDevices();
   return StartWorker(0, std::move(agent));
 }
 
@@ -162,19 +171,46 @@ absl::Status HostServer::AddEventInput(Worker& worker) {
 void HostServer::RunMaintenance() {
   ReportWarning(GetEventSink(), "send_clock_not_saved", send_clock_->SaveIfDue(os::ReadClock()));
   ReportWarning(GetEventSink(), "map_not_saved", saved_map_->SaveIfChanged());
-  if (const std::lock_guard lock(underlay_mutex_); underlay_) {
-    const absl::Status status = underlay_->Refresh(underlay_config_);
-    if (std::exchange(underlay_status_, status) != status) {
-      ReportWarning(GetEventSink(), "underlay_not_attached", status);
-    }
-  }
-  if (switch_ && mutex_.try_lock()) {
-    const std::lock_guard lock(mutex_, std::adopt_lock);
-    for (const auto& [id, device] : devices_) data_path_->ResolveMacAddress(id);
-  }
+  if (underlay_) RefreshUnderlay();
+  if (devices_) devices_->RunMaintenance(os::ReadClock());
   if (!changes_file_.HasFailed()) return;
   const std::lock_guard lock(mutex_);
   changes_.Save(changes_file_).IgnoreError();
+}
+
+void HostServer::RefreshUnderlay() {
+  const std::lock_guard lock(underlay_mutex_);
+  const absl::Status status = underlay_->Refresh(underlay_config_);
+  const std::string problem(status.message());
+  const std::lock_guard report_lock(report_mutex_);
+  if (std::exchange(kernel_report_.underlay_problem, problem) != problem) {
+    ReportWarning(GetEventSink(), "underlay_not_attached", status);
+  }
+}
+
+void HostServer::ReportRepair(std::string description) {
+  GetEventSink().ReportEvent({Event::Severity::kWarning, "device_repaired", description});
+  const std::lock_guard lock(report_mutex_);
+  kernel_report_.recent_repair = std::move(description);
+  repair_time_ = os::ReadClock();
+}
+
+HostServer::KernelReport HostServer::GetKernelReport() {
+  const std::lock_guard lock(report_mutex_);
+  if (os::ReadClock() > repair_time_ + kRepairReportDuration) kernel_report_.recent_repair.clear();
+  return kernel_report_;
+}
+
+absl::StatusOr<host::HostStatus> HostServer::GetAgentStatus() {
+  host::HostStatus status;
+  RETURN_IF_ERROR(RunOnWorker(0, [&](host::HostAgent& agent, Time) {
+    status = agent.GetStatus();
+    for (auto& [attachment, state] : status.vms) {
+      if (state == host::AttachmentState::kRejected || devices_->HasDevice(attachment.vm)) continue;
+      state = host::AttachmentState::kNoDevice;
+    }
+  }));
+  return status;
 }
 
 // No successor can start before this process has ended, so the worker runs until it can end.
@@ -209,7 +245,7 @@ absl::Status HostServer::AttachVm(const config::VmConfig& vm,
   RETURN_IF_ERROR(config::ValidateVms(GetConfig().core.id, vms));
   // The save comes first: a shard that has seen the attachment never returns to the previous one.
   absl::Status status = changes.Save(changes_file_);
-  if (status.ok()) status = ApplyVms(vms, replaced ? std::set<VmId>() : std::set{id});
+  if (status.ok()) status = devices_->ApplyVms(vms, replaced ? std::set<VmId>() : std::set{id});
   if (status.ok()) {
     changes_ = changes;
   } else {
@@ -229,8 +265,8 @@ absl::Status HostServer::DetachVm(VmId vm, uint32_t max_move_counter, bool delet
   config::VmChanges changes = changes_;
   RETURN_IF_ERROR(changes.DetachVm(vm, configured_vms_));
   RETURN_IF_ERROR(CheckStateDirectory());
-  RETURN_IF_ERROR(ApplyVms(changes.ApplyTo(configured_vms_), {},
-                           deletes_device ? std::optional(vm) : std::nullopt));
+  RETURN_IF_ERROR(devices_->ApplyVms(changes.ApplyTo(configured_vms_), {},
+                                     deletes_device ? std::optional(vm) : std::nullopt));
   changes_ = changes;
   ReportWarning(GetEventSink(), "vm_detach_not_saved", changes_.Save(changes_file_));
   return absl::OkStatus();
@@ -246,74 +282,19 @@ absl::StatusOr<config::NodeSettings> HostServer::ApplyConfig(const config::Sourc
   RETURN_IF_ERROR(CompleteListenEndpoint(config));
   RETURN_IF_ERROR(config::ValidateReload(GetConfig().node, config.node));
   const std::lock_guard lock(mutex_);
-  RETURN_IF_ERROR(
-      ApplyVms(changes_.ApplyTo(config.vms), FindChangedVms(configured_vms_, config.vms)));
+  RETURN_IF_ERROR(devices_->ApplyVms(changes_.ApplyTo(config.vms),
+                                     FindChangedVms(configured_vms_, config.vms)));
   configured_vms_ = config.vms;
   {
-    // A new router needs its interface before it can be selected. RunMaintenance() reports errors.
     const std::lock_guard underlay_lock(underlay_mutex_);
     underlay_config_ = config.core;
-    underlay_->Refresh(underlay_config_).IgnoreError();
   }
+  RefreshUnderlay();  // A new router needs its interface before it can be selected.
   RETURN_IF_ERROR(PostToWorkers([config](host::HostAgent& agent, Time) {
     agent.SetKeys(config.core.host_keys);
     agent.SetRouters(config.core.routers);
   }));
   return config.node;
-}
-
-absl::StatusOr<VmDeviceMap> HostServer::OpenDevices(const std::vector<config::VmConfig>& vms,
-                                                    const std::set<VmId>& required_vms) {
-  RETURN_IF_ERROR(config::ValidateVms(GetConfig().core.id, vms));
-  const size_t mtu = wire::GetTunnelMtu(GetConfig().core.link.underlay_mtu);
-  VmDeviceMap devices;
-  for (const config::VmConfig& vm : vms) {
-    const auto reusable = std::find_if(devices_.begin(), devices_.end(), [&](const auto& entry) {
-      // A TAP device may have lost its program, so each attach installs that again.
-      return entry.second.config.device == vm.device && entry.second.IsCurrent() &&
-             !(vm.device.is_tap && required_vms.contains(vm.attachment.vm));
-    });
-    absl::StatusOr<VmDevice> device = reusable != devices_.end()
-                                          ? reusable->second
-                                          : OpenVmDevice(vm, mtu, GetConfig().node.listen.address);
-    // At the start, StartAgent() connects them.
-    if (device.ok() && reusable == devices_.end() && switch_) {
-      if (const absl::Status status = ConnectVmDevice(*device, *data_path_); !status.ok()) {
-        if (!vm.device.is_tap) DeleteTunBridge(device->interface_index);
-        device = status;
-      }
-    }
-    if (device.ok()) {
-      device->config = vm;
-      devices[vm.attachment.vm] = *std::move(device);
-    } else if (required_vms.contains(vm.attachment.vm)) {
-      return device.status();
-    } else {
-      ReportDeviceError(GetEventSink(), device.status());
-    }
-  }
-  return devices;
-}
-
-absl::Status HostServer::ApplyVms(const std::vector<config::VmConfig>& vms,
-                                  const std::set<VmId>& required_vms,
-                                  std::optional<VmId> deleted_vm) {
-  ASSIGN_OR_RETURN(VmDeviceMap devices, OpenDevices(vms, required_vms));
-  absl::Status status;
-  RETURN_IF_ERROR(RunOnWorker(0, [&](host::HostAgent& agent, Time) {
-    status = switch_->SetVms(devices, agent);
-    if (!status.ok()) status.Update(switch_->SetVms(devices_, agent));
-  }));
-  // Closing a device is slow, so it happens here and not on the worker.
-  if (status.ok()) std::swap(devices_, devices);
-  std::set<const io::TunDevice*> used_devices;
-  for (const auto& [id, device] : devices_) used_devices.insert(device.device.get());
-  for (const auto& [id, device] : devices) {
-    if (used_devices.contains(device.device.get())) continue;
-    ReportWarning(GetEventSink(), "vm_device_not_deleted",
-                  DisconnectVmDevice(device, id == deleted_vm));
-  }
-  return status;
 }
 
 absl::Status HostServer::CheckStateDirectory() const {

@@ -13,7 +13,7 @@
 #include "server/node_server.h"
 #include "server/saved_map.h"
 #include "server/send_clock.h"
-#include "server/vm_devices.h"
+#include "server/vm_device_manager.h"
 
 namespace shardnat::server {
 
@@ -44,6 +44,15 @@ class HostServer final : public CoreServer<host::HostAgent, config::HostConfig> 
   std::vector<config::VmConfig> ListVms();
   // While it is true, a restart may restore attachments that the agent has removed.
   bool HasUnsavedState() const;
+  // The agent's, in which a VM without a device has that state unless shards have rejected it.
+  absl::StatusOr<host::HostStatus> GetAgentStatus();
+
+  // Each is empty if there is none.
+  struct KernelReport {
+    std::string underlay_problem;  // Why replies may depend on this process.
+    std::string recent_repair;     // The last change by another tool that the agent has undone.
+  };
+  KernelReport GetKernelReport();
 
  private:
   using CoreServer::CoreServer;
@@ -56,28 +65,23 @@ class HostServer final : public CoreServer<host::HostAgent, config::HostConfig> 
   absl::Status BeginShutdown() override;
   absl::StatusOr<config::NodeSettings> ApplyConfig(const config::Source& source) override;
 
-  // These need `mutex_`. Only a VM in `required_vms` fails the call if its device cannot be
-  // opened. Any other is logged and skipped: one VM's deleted namespace must not affect the rest.
-  absl::StatusOr<VmDeviceMap> OpenDevices(const std::vector<config::VmConfig>& vms,
-                                          const std::set<VmId>& required_vms);
-  // It deletes the device of `deleted_vm` if an agent has created that.
-  absl::Status ApplyVms(const std::vector<config::VmConfig>& vms,
-                        const std::set<VmId>& required_vms,
-                        std::optional<VmId> deleted_vm = std::nullopt);
+  void RefreshUnderlay();
+  void ReportRepair(std::string description);
 
   std::unique_ptr<host::KernelDataPath> data_path_;
-  std::optional<VmSwitch> switch_;
+  std::optional<VmDeviceManager> devices_;
   std::optional<SendClock> send_clock_;
   std::optional<SavedMap> saved_map_;
-  std::mutex underlay_mutex_;  // Guards the next three.
+  std::mutex underlay_mutex_;  // Guards the next two.
   std::optional<HostUnderlay> underlay_;
   host::HostConfig underlay_config_ = GetConfig().core;
-  absl::Status underlay_status_;
+  std::mutex report_mutex_;  // Guards the next two.
+  KernelReport kernel_report_;
+  Time repair_time_;
   std::mutex mutex_;
   std::vector<config::VmConfig> configured_vms_;
   config::VmChanges changes_;
   os::StateFile changes_file_{GetConfig().vm_changes_file, os::kPrivateFileMode};
-  VmDeviceMap devices_;
 };
 
 }  // namespace shardnat::server

@@ -6,17 +6,16 @@
 
 namespace shardnat::server {
 
-absl::StatusOr<uint32_t> FindTapDevice(const config::VmDeviceConfig& device,
-                                       Ipv4Address underlay_address) {
-  if (if_nametoindex(device.name.c_str()) == 0) {
+absl::Status CheckTapDevice(const config::VmDeviceConfig& device, uint32_t interface_index,
+                            Ipv4Address underlay_address) {
+  if (interface_index == 0) {
     return MakeError(absl::StatusCode::kNotFound, "device {} does not exist", device.name);
   }
-  ASSIGN_OR_RETURN(const io::LinkStack stack, io::FindLinkStack(device.name));
-  const io::Link& link = stack.device;
-  if (!link.is_tap_or_veth || stack.vlan_id != 0) {
+  ASSIGN_OR_RETURN(const io::Link link, io::FindLink(interface_index));
+  if (!link.is_tap_or_veth) {
     return MakeInvalidArgument("{} is not a TAP or veth device", device.name);
   }
-  if (io::FindInterfaceOfAddress(underlay_address).value_or("") == device.name) {
+  if (io::FindInterfaceOfAddress(underlay_address).value_or("") == link.name) {
     return MakeInvalidArgument("{} is the host's underlay device", device.name);
   }
   for (const Ipv4Prefix prefix : device.local_prefixes) {
@@ -26,7 +25,7 @@ absl::StatusOr<uint32_t> FindTapDevice(const config::VmDeviceConfig& device,
         "the local prefix {} contains the host's underlay address {}, and {} has no bridge",
         ToString(prefix), ToString(underlay_address), device.name);
   }
-  return link.index;
+  return absl::OkStatus();
 }
 
 }  // namespace shardnat::server

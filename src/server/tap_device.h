@@ -4,9 +4,9 @@
 
 namespace shardnat::server {
 
-// Returns the interface index of the hypervisor's `device`. Fails if attaching it would cut the
-// host off, or let the VM reach `underlay_address`.
-absl::StatusOr<uint32_t> FindTapDevice(const config::VmDeviceConfig& device,
-                                       Ipv4Address underlay_address);
+// Fails if attaching the hypervisor's `device`, which has `interface_index`, would cut the host
+// off, or let the VM reach `underlay_address`.
+absl::Status CheckTapDevice(const config::VmDeviceConfig& device, uint32_t interface_index,
+                            Ipv4Address underlay_address);
 
 }  // namespace shardnat::server

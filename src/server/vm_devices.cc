@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "io/interface_alias.h"
+#include "io/link_lookup.h"
 #include "io/network_interface.h"
 #include "io/route_lookup.h"
 #include "os/network_namespace.h"
@@ -47,18 +48,33 @@ host::FrameRules MakeFrameRules(const config::VmConfig& vm) {
 }  // namespace
 
 bool VmDevice::IsCurrent() const {
-  if (config.device.is_tap) return if_nametoindex(config.device.name.c_str()) == interface_index;
+  if (interface_index == 0) return false;
+  if (config.device.is_tap) return !io::Route{interface_index}.GetInterfaceName().empty();
   const std::optional<uint64_t> inode = FindInode(config.device.network_namespace);
   // A device that was deleted no longer reports persistence.
   return device->IsPersistent() && (!inode || inode == namespace_inode);
 }
 
+bool VmDevice::HasTunPrograms() const {
+  bool is_attached = true;  // The namespace may have lost its path.
+  os::RunInNetworkNamespace(config.device.network_namespace, [&] {
+    is_attached = host::KernelDataPath::IsAttachedToTun(tun_index);
+    return absl::OkStatus();
+  }).IgnoreError();
+  return is_attached;
+}
+
+absl::StatusOr<VmDevice> OpenTapDevice(const config::VmConfig& vm, uint32_t interface_index,
+                                       Ipv4Address underlay_address) {
+  const absl::Status status = CheckTapDevice(vm.device, interface_index, underlay_address);
+  if (!status.ok()) return NameVm(vm, status);
+  return VmDevice{.config = vm, .interface_index = interface_index};
+}
+
 absl::StatusOr<VmDevice> OpenVmDevice(const config::VmConfig& vm, size_t mtu,
                                       Ipv4Address underlay_address) {
   if (vm.device.is_tap) {
-    const absl::StatusOr<uint32_t> index = FindTapDevice(vm.device, underlay_address);
-    if (!index.ok()) return NameVm(vm, index.status());
-    return VmDevice{.config = vm, .interface_index = *index};
+    return OpenTapDevice(vm, if_nametoindex(vm.device.name.c_str()), underlay_address);
   }
   VmDevice device{.config = vm, .namespace_inode = FindInode(vm.device.network_namespace)};
   const absl::Status status = [&]() -> absl::Status {
@@ -78,14 +94,16 @@ absl::StatusOr<VmDevice> OpenVmDevice(const config::VmConfig& vm, size_t mtu,
   return device;
 }
 
-absl::Status ConnectVmDevice(const VmDevice& device, const host::KernelDataPath& data_path) {
+absl::Status ConnectVmDevice(const VmDevice& device, const host::KernelDataPath& data_path,
+                             bool sets_link_up) {
   const absl::Status status = [&]() -> absl::Status {
+    const uint32_t index = device.interface_index;
+    ASSIGN_OR_RETURN(const host::IngressFilters filters, data_path.ReadFilters(index));
     // Without its program, the host's end would pass frames to the host's IP stack.
-    RETURN_IF_ERROR(data_path.AttachToVmDevice(device.interface_index));
-    ASSIGN_OR_RETURN(
-        io::NetworkInterface bridge,
-        io::NetworkInterface::Open(io::Route{device.interface_index}.GetInterfaceName()));
-    RETURN_IF_ERROR(bridge.SetLinkUp());
+    RETURN_IF_ERROR(data_path.InstallProgram(index, host::IngressRole::kVmDevice).status());
+    if (sets_link_up || !device.config.device.is_tap || !filters.FindOwnRole()) {
+      RETURN_IF_ERROR(io::SetLinkState(index, /*is_up=*/true));
+    }
     if (device.config.device.is_tap) return absl::OkStatus();
     return os::RunInNetworkNamespace(device.config.device.network_namespace,
                                      [&] { return data_path.AttachToTun(device.tun_index); });
@@ -93,8 +111,7 @@ absl::Status ConnectVmDevice(const VmDevice& device, const host::KernelDataPath&
   return status.ok() ? status : NameVm(device.config, status);
 }
 
-absl::Status DisconnectVmDevice(const VmDevice& device, bool deletes_device) {
-  if (device.config.device.is_tap) return absl::OkStatus();
+absl::Status DisconnectTunDevice(const VmDevice& device, bool deletes_device) {
   DeleteTunBridge(device.interface_index);
   if (!device.IsCurrent()) return absl::OkStatus();
   const config::DeviceLocation& location = device.config.device;
@@ -105,23 +122,53 @@ absl::Status DisconnectVmDevice(const VmDevice& device, bool deletes_device) {
   });
 }
 
+absl::Status DisconnectTunDevices(HostId host, const std::vector<config::VmConfig>& vms) {
+  for (const uint32_t index :
+       host::KernelDataPath::ListInterfaces(host, host::IngressRole::kVmDevice)) {
+    const io::Link link = io::FindLink(index).value_or(io::Link());
+    if ((link.peer_index & host::kTunPeerFlag) != 0 && link.name.starts_with("nat_"))
+      DeleteTunBridge(index);
+  }
+  absl::Status status;
+  for (const config::VmConfig& vm : vms) {
+    const std::filesystem::path& path = vm.device.network_namespace;
+    if (vm.device.is_tap || (!path.empty() && !FindInode(path))) continue;
+    status.Update(os::RunInNetworkNamespace(path, [&] {
+      const uint32_t tun_index = if_nametoindex(vm.device.name.c_str());
+      // A remaining bridge is that of another host, which has the VM now.
+      if (tun_index != 0 && !io::FindLink(tun_index ^ host::kTunPeerFlag).ok()) {
+        host::KernelDataPath::DetachFromTun(tun_index);
+      }
+      return absl::OkStatus();
+    }));
+  }
+  return status;
+}
+
 absl::Status VmSwitch::SetVms(const VmDeviceMap& vms, host::HostAgent& agent) {
   for (auto old_vm = vms_.begin(); old_vm != vms_.end();) {
-    const auto new_vm = vms.find(old_vm->first);
-    if (new_vm != vms.end() && new_vm->second.IsSameDevice(old_vm->second)) {
+    if (vms.contains(old_vm->first)) {
       ++old_vm;
       continue;
     }
+    RETURN_IF_ERROR(data_path_.BindDevice(old_vm->first, /*interface_index=*/0, {}));
     RETURN_IF_ERROR(agent.DetachVm(old_vm->first));
     old_vm = vms_.erase(old_vm);
   }
   for (const auto& [id, vm] : vms) {
     const auto old_vm = vms_.find(id);
-    if (old_vm != vms_.end() && old_vm->second.config == vm.config) continue;
+    if (old_vm != vms_.end() && old_vm->second.config == vm.config &&
+        old_vm->second.IsSameDevice(vm))
+      continue;
+    // The former device's frames must not count for the new attachment.
+    if (old_vm != vms_.end() && !old_vm->second.IsSameDevice(vm)) {
+      RETURN_IF_ERROR(data_path_.BindDevice(id, /*interface_index=*/0, {}));
+    }
     RETURN_IF_ERROR(agent.AttachVm(vm.config.attachment));
     vms_[id] = vm;
-    RETURN_IF_ERROR(data_path_.BindDevice(id, vm.interface_index, MakeFrameRules(vm.config)));
-    data_path_.ResolveMacAddress(id);
+    RETURN_IF_ERROR(data_path_.BindDevice(id, vm.interface_index, MakeFrameRules(vm.config),
+                                          vm.config.device.name));
+    data_path_.SendArpRequest(id, /*is_announced=*/false);
   }
   return absl::OkStatus();
 }

@@ -1,17 +1,16 @@
 """`vm attach --tap`, with veth devices. tests/guest has a real guest."""
 
-import socket
+import functools
 import time
 
 import pytest
 
 from harness.api import Api
 from harness.churn import assert_delivery
-from harness.cluster import SERVER_ADDRESS, run_command
+from harness.cluster import run_command
+from harness.taps import PORT, add_tap_guest, attach_guest, connect_pair, is_delivered
 from harness.vms import get_vm_states, list_vms
 from harness.waiting import wait_until
-
-PORT = 7000
 
 
 @pytest.fixture
@@ -21,54 +20,7 @@ def cluster(start_cluster):
 
 @pytest.fixture
 def add_guest(cluster, cleanup):
-    """A function that adds the namespace `guest-N`, with 10.0.0.N behind `tapN` of host-0."""
-    def add(number):
-        namespace = f"{cluster.description['namespace_prefix']}guest-{number}"
-        run_command("ip", "netns", "add", namespace)
-        cleanup.callback(run_command, "ip", "netns", "delete", namespace)
-        cluster.run_in("host-0", "sh", "-ec", f"""
-            ip link add tap{number} type veth peer name eth0 netns {namespace}
-            ip -n {namespace} link set eth0 up
-            ip -n {namespace} address add 10.0.0.{number}/24 dev eth0
-            ip -n {namespace} route add default via 169.254.0.1 dev eth0 onlink""")
-        return f"guest-{number}"
-
-    return add
-
-
-def attach_guest(cluster, number, *options):
-    return cluster.run("vm", "attach", number, f"--tenant={number}", f"--address=10.0.0.{number}",
-                       "--host=host-0", f"--tap=tap{number}", *options)
-
-
-def connect_pair(cluster, guest, namespace="internet", address=SERVER_ADDRESS):
-    with cluster.create_socket(namespace) as listener:
-        listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        listener.bind((address, PORT))
-        listener.listen()
-        client = cluster.create_socket(guest)
-        client.connect((address, PORT))
-        server = listener.accept()[0]
-    server.settimeout(10)
-    return client, server
-
-
-def is_delivered(cluster, guest, namespace, destination, source_port=0):
-    family = socket.AF_INET6 if ":" in destination[0] else socket.AF_INET
-    with cluster.enter_namespace(namespace):
-        receiver = socket.socket(family, socket.SOCK_DGRAM)
-    with receiver, cluster.enter_namespace(guest), \
-            socket.socket(family, socket.SOCK_DGRAM) as sender:
-        receiver.bind(("", destination[1]))
-        receiver.settimeout(0.3)
-        sender.setsockopt(socket.SOL_SOCKET, socket.SO_BROADCAST, 1)
-        sender.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, b"eth0")
-        sender.bind(("", source_port))
-        sender.sendto(b"x", destination)
-        try:
-            return receiver.recv(1) == b"x"
-        except TimeoutError:
-            return False
+    return functools.partial(add_tap_guest, cluster, cleanup)
 
 
 def test_vm_reaches_neither_its_host_nor_the_underlay(cluster, add_guest):

@@ -310,18 +310,18 @@ absl::StatusOr<json> BuildReport(server::RouterServer& node) {
 }
 
 absl::StatusOr<json> BuildReport(server::HostServer& node) {
-  host::HostStatus status;
-  RETURN_IF_ERROR(
-      node.RunOnWorker(0, [&](host::HostAgent& core, Time) { status = core.GetStatus(); }));
+  ASSIGN_OR_RETURN(const host::HostStatus status, node.GetAgentStatus());
   json vms = json::array();
-  for (const host::VmStatus& vm : status.vms) vms.push_back(vm.attachment.vm);
   std::set<VmId> vms_without_device;
+  for (const auto& [attachment, state] : status.vms) {
+    vms.push_back(attachment.vm);
+    if (state == host::AttachmentState::kNoDevice) vms_without_device.insert(attachment.vm);
+  }
+  const auto [underlay_problem, recent_repair] = node.GetKernelReport();
   std::set<tunnel::KeyId> attachment_key_ids;
   for (const config::VmConfig& vm : node.ListVms()) {
-    vms_without_device.insert(vm.attachment.vm);
     if (const auto& keys = vm.attachment.keys) attachment_key_ids.insert(keys->key_id);
   }
-  for (const host::VmStatus& vm : status.vms) vms_without_device.erase(vm.attachment.vm);
   const std::vector<wire::LinkStatus>& routers = status.links.links;
   const bool has_router =
       routers.empty() || std::ranges::any_of(routers, [](const wire::LinkStatus& router) {
@@ -336,6 +336,10 @@ absl::StatusOr<json> BuildReport(server::HostServer& node) {
                           {"cached_flow_count", status.cached_flow_count},
                           {"vms", std::move(vms)},
                           {"vms_without_device", vms_without_device},
+                          {"underlay_bypassed", !underlay_problem.empty()},
+                          {"underlay_problem", underlay_problem},
+                          {"has_recent_repair", !recent_repair.empty()},
+                          {"recent_repair", recent_repair},
                           {"has_unsaved_state", node.HasUnsavedState()},
                           {"attachment_key_ids", attachment_key_ids},
                           {"vm_count", status.vms.size()}});

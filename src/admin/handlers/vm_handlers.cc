@@ -9,14 +9,12 @@ using nlohmann::json;
 
 absl::StatusOr<json> ListVms(server::HostServer& node) {
   const std::vector<config::VmConfig> configs = node.ListVms();
-  host::HostStatus status;
-  RETURN_IF_ERROR(
-      node.RunOnWorker(0, [&](host::HostAgent& agent, Time) { status = agent.GetStatus(); }));
+  ASSIGN_OR_RETURN(const host::HostStatus status, node.GetAgentStatus());
   std::map<VmId, host::VmStatus> statuses;
   for (const host::VmStatus& vm : status.vms) statuses[vm.attachment.vm] = vm;
   json vms = json::array();
   for (const auto& [token, device] : configs) {
-    host::AttachmentState state = host::AttachmentState::kNoDevice;
+    host::AttachmentState state = host::AttachmentState::kPending;
     if (const auto vm = statuses.find(token.vm); vm != statuses.end()) {
       // They differ if the VM was attached between the two queries.
       const bool is_current = vm->second.attachment == static_cast<const wire::Attachment&>(token);

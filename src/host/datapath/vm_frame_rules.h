@@ -38,6 +38,8 @@ struct FrameRules {
   std::array<uint64_t, kMaxLocalPrefixCount> local_prefixes;  // The first 0 ends them.
   Ipv4Address vm_address;
   bool is_tap;
+  // The switch floods a reply to the gateway, and so learns a moved VM's port. It needs no more.
+  bool is_announced;
 };
 
 // The start of a frame, padded with zeros.
@@ -45,24 +47,37 @@ class alignas(8) FrameHead {
  public:
   // That of an ARP message, and of the headers of a UDP datagram.
   static constexpr uint32_t kSize = 42;
-  enum class Class : uint8_t { kForGateway, kForSwitch, kGatewayArpRequest, kUnsupported };
+  enum class Class : uint8_t {
+    kForGateway,
+    kForSwitch,
+    kSwitchBroadcast,  // For the switch, as a broadcast, which no router forwards.
+    kGatewayArpRequest,
+    kGatewayArpReply,  // It only shows the VM's MAC address.
+    kUnsupported,
+  };
 
   Class Classify(const FrameRules& rules) const {
     if (IsIpv4()) {
-      const bool is_local = rules.is_tap && (IsDhcpRequest() || rules.IsLocal(GetDestination()));
-      return is_local ? Class::kForSwitch : Class::kForGateway;
+      if (!rules.is_tap) return Class::kForGateway;
+      if (rules.IsLocal(GetDestination())) return Class::kForSwitch;
+      return IsDhcpRequest() ? Class::kSwitchBroadcast : Class::kForGateway;
     }
     if (!rules.is_tap) return Class::kUnsupported;
     // A hypervisor announces a migrated VM to the switch with RARP.
     if (GetType() == kRarpType && rules.local_prefixes[0] != 0) return Class::kForSwitch;
     if (!IsArp()) return Class::kUnsupported;
     const uint32_t target = Load32(&bytes_[kArpTargetOffset + kMacSize]);
-    if (target != kGatewayAddress) {
-      return rules.IsLocal(target) ? Class::kForSwitch : Class::kUnsupported;
+    const uint16_t operation = Load16(&bytes_[kArpOperationOffset]);
+    if (target == kGatewayAddress) {
+      if (operation == kArpRequest) return Class::kGatewayArpRequest;
+      // A reply may be for the host's DHCP server, if that has the gateway's address.
+      return rules.is_announced && IsForGatewayMac() ? Class::kGatewayArpReply : Class::kForSwitch;
     }
-    // A reply may be for the host's DHCP server, if that has the gateway's address.
-    return Load16(&bytes_[kArpOperationOffset]) == kArpRequest ? Class::kGatewayArpRequest
-                                                               : Class::kForSwitch;
+    // A DHCP server with any address must resolve the VM's, and a probe's sender has no address.
+    const uint32_t sender = Load32(&bytes_[kArpSenderOffset + kMacSize]);
+    const bool is_own_reply = operation == kArpReply && (sender == rules.vm_address.value ||
+                                                         (target == 0 && rules.IsLocal(sender)));
+    return is_own_reply || rules.IsLocal(target) ? Class::kForSwitch : Class::kUnsupported;
   }
 
   // Whether the source MAC address is that of `vm_address`. A container may have another.
@@ -74,11 +89,17 @@ class alignas(8) FrameHead {
   uint64_t GetSourceMac() const { return LoadMac(kMacSize); }
   bool IsForGatewayMac() const { return LoadMac(0) == kGatewayMacAddress; }
 
+  void SetBroadcastDestination() { StoreMac(0, kMacMask); }
   // Requires Class::kGatewayArpRequest.
   void ConvertToArpReply() {
     WriteArp(kArpReply, GetSourceMac(), Load32(&bytes_[kArpSenderOffset + kMacSize]));
   }
   void WriteArpRequest(Ipv4Address target) { WriteArp(kArpRequest, kMacMask, target.value); }
+  // A request without a sender's address (RFC 5227).
+  void WriteArpProbe(Ipv4Address target) {
+    WriteArpRequest(target);
+    Store32(&bytes_[kArpSenderOffset + kMacSize], 0);
+  }
 
   uint8_t* data() { return bytes_.data(); }
 
@@ -104,7 +125,7 @@ class alignas(8) FrameHead {
     return Load32(&bytes_[kIpOffset + packet::ipv4::kDestinationOffset]);
   }
 
-  // The host could route one for any other address into the underlay.
+  // One for any other address could reach a service on the host's underlay address.
   bool IsDhcpRequest() const {
     namespace ipv4 = packet::ipv4;
     constexpr uint32_t kPorts = 68 << 16 | 67;

@@ -8,6 +8,7 @@
 #include <net/if.h>
 #include <sys/socket.h>
 
+#include "absl/strings/numbers.h"
 #include "base/random.h"
 #include "base/status.h"
 #include "io/network_interface.h"
@@ -25,7 +26,7 @@ using os::CheckSystemCall;
 
 constexpr const char* kXdpLinkPrefix = "xdp_link_";
 // Unusual, because all filters of one priority must be of one kind.
-constexpr uint32_t kFilterPriority = 83;
+constexpr uint32_t kTunFilterPriority = 83;
 
 // In the order of HostTables::Spans.
 constexpr std::array kTableNames = {"hosts",        "vms",         "flow_shares", "flow_slots",
@@ -37,14 +38,8 @@ void ForEachTable(HostTables::Spans& spans, const auto& visit) {
   std::apply([&](auto&... entries) { (visit(entries, kTableNames.at(index++)), ...); }, spans);
 }
 
-bpf::TcFilter GetIngressFilter(uint32_t interface_index, HostId host) {
-  return {.interface_index = interface_index,
-          .priority = kFilterPriority,
-          .handle = ToNumber(host) | 1U << 31};  // It must not be 0.
-}
-
 bpf::TcFilter GetTunFilter(uint32_t tun_index) {
-  return {tun_index, bpf::TcFilter::Hook::kEgress, kFilterPriority};
+  return {tun_index, bpf::TcFilter::Hook::kEgress, kTunFilterPriority};
 }
 
 // It receives nothing.
@@ -52,6 +47,12 @@ absl::StatusOr<os::FileDescriptor> OpenPacketSocket() {
   os::FileDescriptor descriptor(socket(AF_PACKET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   RETURN_IF_ERROR(
       CheckSystemCall(descriptor.Get(), "cannot open a packet socket, which needs CAP_NET_RAW"));
+  // A packet counts against the buffer while a device's qdisc holds it. Only the qdiscs may limit
+  // those, or one VM with a bandwidth limit would take the buffer from all others.
+  constexpr int kSendBufferBytes = INT32_MAX / 2;
+  RETURN_IF_ERROR(CheckSystemCall(setsockopt(descriptor.Get(), SOL_SOCKET, SO_SNDBUFFORCE,
+                                             &kSendBufferBytes, sizeof(kSendBufferBytes)),
+                                  "cannot set SO_SNDBUFFORCE, which needs CAP_NET_ADMIN"));
   return descriptor;
 }
 
@@ -60,6 +61,27 @@ void DeleteXdpLink(const std::filesystem::path& path) {
   const os::FileDescriptor link(bpf_obj_get(path.c_str()));
   if (link.IsValid()) bpf_link_detach(link.Get());
   unlink(path.c_str());
+}
+
+// Returns the paths of the pinned XDP links, by interface index.
+std::map<uint32_t, std::filesystem::path> ListXdpLinks(
+    const std::filesystem::path& node_directory) {
+  std::map<uint32_t, std::filesystem::path> links;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(node_directory, error)) {
+    const std::string name = entry.path().filename();
+    uint32_t index = 0;
+    if (name.starts_with(kXdpLinkPrefix) &&
+        absl::SimpleAtoi(name.substr(strlen(kXdpLinkPrefix)), &index)) {
+      links[index] = entry.path();
+    }
+  }
+  return links;
+}
+
+absl::Status DeleteFilters(uint32_t interface_index, HostId host) {
+  ASSIGN_OR_RETURN(const IngressFilters filters, IngressFilters::Read(interface_index, host));
+  return filters.DeleteOwnFilters();
 }
 
 }  // namespace
@@ -82,20 +104,27 @@ absl::StatusOr<std::unique_ptr<KernelDataPath>> KernelDataPath::Load(const Optio
 }
 
 absl::Status KernelDataPath::Unload(const std::filesystem::path& node_directory, HostId host) {
-  std::error_code error;
-  for (const auto& entry : std::filesystem::directory_iterator(node_directory, error)) {
-    if (entry.path().filename().native().starts_with(kXdpLinkPrefix)) DeleteXdpLink(entry.path());
-  }
+  for (const auto& [index, path] : ListXdpLinks(node_directory)) DeleteXdpLink(path);
   absl::Status status;
-  struct if_nameindex* interfaces = if_nameindex();
-  for (const auto* entry = interfaces; entry != nullptr && entry->if_index != 0; ++entry) {
-    const bpf::TcFilter filter = GetIngressFilter(entry->if_index, host);
-    if (bpf::HasTcProgram(filter)) status.Update(bpf::DetachTcProgram(filter));
+  for (const IngressRole role : {IngressRole::kVmDevice, IngressRole::kUnderlay}) {
+    for (const uint32_t index : ListInterfaces(host, role))
+      status.Update(DeleteFilters(index, host));
   }
-  if (interfaces != nullptr) if_freenameindex(interfaces);
+  std::error_code error;
   remove_all(node_directory, error);
   if (!error) return status;
   return MakeFailedPrecondition("cannot remove {}: {}", node_directory.native(), error.message());
+}
+
+std::set<uint32_t> KernelDataPath::ListInterfaces(HostId host, IngressRole role) {
+  std::set<uint32_t> indexes;
+  struct if_nameindex* interfaces = if_nameindex();
+  for (const auto* entry = interfaces; entry != nullptr && entry->if_index != 0; ++entry) {
+    const absl::StatusOr<IngressFilters> filters = IngressFilters::Read(entry->if_index, host);
+    if (filters.ok() && filters->FindOwnRole() == role) indexes.insert(entry->if_index);
+  }
+  if (interfaces != nullptr) if_freenameindex(interfaces);
+  return indexes;
 }
 
 KernelDataPath::~KernelDataPath() { ring_buffer__free(event_reader_); }
@@ -177,13 +206,26 @@ void KernelDataPath::SetOutputInterface(RouterId router, uint32_t interface_inde
   if (stored != interface_index) tunnel::StoreShared(stored, interface_index);
 }
 
-absl::Status KernelDataPath::AttachToUnderlay(uint32_t interface_index) const {
-  return bpf::AttachTcProgram(GetIngressFilter(interface_index, options_.host),
-                              object_->GetProgramDescriptor("receive_underlay"));
+absl::StatusOr<IngressFilters> KernelDataPath::ReadFilters(uint32_t interface_index) const {
+  return IngressFilters::Read(interface_index, options_.host);
 }
 
-bool KernelDataPath::IsAttachedToUnderlay(uint32_t interface_index) const {
-  return bpf::HasTcProgram(GetIngressFilter(interface_index, options_.host));
+absl::StatusOr<IngressFilters::Outcome> KernelDataPath::InstallProgram(uint32_t interface_index,
+                                                                       IngressRole role) const {
+  ASSIGN_OR_RETURN(const IngressFilters filters, ReadFilters(interface_index));
+  return filters.InstallProgram(role, *object_);
+}
+
+std::set<uint32_t> KernelDataPath::ListUnderlayInterfaces() const {
+  std::set<uint32_t> indexes = ListInterfaces(options_.host, IngressRole::kUnderlay);
+  for (const auto& [index, path] : ListXdpLinks(options_.pin_directory.parent_path()))
+    indexes.insert(index);
+  return indexes;
+}
+
+absl::Status KernelDataPath::DetachFromUnderlay(uint32_t interface_index) const {
+  DetachXdp(interface_index);
+  return DeleteFilters(interface_index, options_.host);
 }
 
 std::filesystem::path KernelDataPath::GetXdpLinkPath(uint32_t interface_index) const {
@@ -215,9 +257,14 @@ absl::Status KernelDataPath::AttachXdp(uint32_t interface_index) const {
   return CheckSystemCall(bpf_obj_pin(link.Get(), path.c_str()), "cannot pin {}", path.native());
 }
 
-absl::Status KernelDataPath::AttachToVmDevice(uint32_t interface_index) const {
-  return bpf::AttachTcProgram(GetIngressFilter(interface_index, options_.host),
-                              object_->GetProgramDescriptor("forward_from_vm"));
+absl::Status KernelDataPath::ReplaceVmPrograms() const {
+  absl::Status status;
+  for (const uint32_t index : ListInterfaces(options_.host, IngressRole::kVmDevice)) {
+    const absl::StatusOr<IngressFilters> filters = ReadFilters(index);
+    status.Update(filters.ok() ? filters->ReplaceProgram(IngressRole::kVmDevice, *object_)
+                               : filters.status());
+  }
+  return status;
 }
 
 absl::Status KernelDataPath::AttachToTun(uint32_t tun_index) const {
@@ -226,13 +273,18 @@ absl::Status KernelDataPath::AttachToTun(uint32_t tun_index) const {
   return bpf::AttachTcProgram(GetTunFilter(tun_index), object_->GetProgramDescriptor("leave_tun"));
 }
 
+bool KernelDataPath::IsAttachedToTun(uint32_t tun_index) {
+  return bpf::HasTcProgram({.interface_index = tun_index ^ kTunPeerFlag}) &&
+         bpf::HasTcProgram(GetTunFilter(tun_index));
+}
+
 void KernelDataPath::DetachFromTun(uint32_t tun_index) {
   bpf::DetachTcProgram(GetTunFilter(tun_index)).IgnoreError();
 }
 
 // The program ignores a device whose slot names another, so the map needs only one for each slot.
-absl::Status KernelDataPath::BindDevice(VmId vm, uint32_t interface_index,
-                                        const FrameRules& rules) {
+absl::Status KernelDataPath::BindDevice(VmId vm, uint32_t interface_index, const FrameRules& rules,
+                                        std::string_view device_name) {
   const VmSlot slot = FindVmSlot(*tables_, vm);
   if (slot == kNoVmSlot) return MakeFailedPrecondition("VM {} is not attached", ToNumber(vm));
   const int map = object_->GetMapDescriptor("device_slots");
@@ -247,6 +299,10 @@ absl::Status KernelDataPath::BindDevice(VmId vm, uint32_t interface_index,
     tunnel::StoreShared(bindings_[slot].serial, bindings_[slot].serial + 1);
     tunnel::StoreShared(device.interface_index, interface_index);
   }
+  std::array<char, IF_NAMESIZE> name{};
+  device_name.copy(name.data(), name.size() - 1);
+  bindings_[slot].device_name = name;
+  if (interface_index == 0) return absl::OkStatus();
   for (uint32_t index = 0; index < kMaxLocalPrefixCount; ++index) {
     tunnel::StoreShared(device.rules.local_prefixes[index], rules.local_prefixes[index]);
   }
@@ -256,19 +312,55 @@ absl::Status KernelDataPath::BindDevice(VmId vm, uint32_t interface_index,
                          "cannot record the device of VM {}", ToNumber(vm));
 }
 
-void KernelDataPath::ResolveMacAddress(VmId vm) {
+uint32_t KernelDataPath::FindBoundDevice(VmId vm, std::string_view device_name) const {
+  for (uint32_t candidate = 0; candidate < kVmSlotCandidateCount; ++candidate) {
+    const VmSlot slot = GetCandidateSlot(vm, candidate);
+    const VmDeviceEntry& device = devices_[slot];
+    if (device.vm != vm || bindings_[slot].device_name.data() != device_name) continue;
+    VmSlot bound_slot = kNoVmSlot;
+    bpf_map_lookup_elem(object_->GetMapDescriptor("device_slots"), &device.interface_index,
+                        &bound_slot);
+    if (bound_slot == slot) return device.interface_index;
+  }
+  return 0;
+}
+
+VmDeviceEntry* KernelDataPath::FindDevice(VmId vm) {
   const VmSlot slot = FindVmSlot(*tables_, vm);
-  if (slot == kNoVmSlot) return;
-  const VmDeviceEntry& device = devices_[slot];
-  if (device.vm != vm || !device.rules.is_tap || tunnel::LoadShared(device.mac_address) != 0)
-    return;
-  FrameHead request;
-  request.WriteArpRequest(device.rules.vm_address);
+  if (slot == kNoVmSlot) return nullptr;
+  return devices_[slot].vm == vm && devices_[slot].interface_index != 0 ? &devices_[slot] : nullptr;
+}
+
+uint64_t KernelDataPath::GetMacAddress(VmId vm) {
+  const VmDeviceEntry* device = FindDevice(vm);
+  return device == nullptr ? 0 : tunnel::LoadShared(device->mac_address);
+}
+
+void KernelDataPath::SendArpRequest(VmId vm, bool is_announced) {
+  VmDeviceEntry* device = FindDevice(vm);
+  if (device == nullptr || !device->rules.is_tap) return;
+  tunnel::StoreShared(device->rules.is_announced, is_announced);
   const sockaddr_ll address{.sll_family = AF_PACKET,
                             .sll_protocol = htobe16(ETH_P_ARP),
-                            .sll_ifindex = static_cast<int>(device.interface_index)};
-  sendto(packet_socket_.Get(), request.data(), FrameHead::kSize, MSG_DONTWAIT,
-         reinterpret_cast<const sockaddr*>(&address), sizeof(address));
+                            .sll_ifindex = static_cast<int>(device->interface_index)};
+  FrameHead request;
+  const auto send_request = [&] {
+    sendto(packet_socket_.Get(), request.data(), FrameHead::kSize, MSG_DONTWAIT,
+           reinterpret_cast<const sockaddr*>(&address), sizeof(address));
+  };
+  request.WriteArpRequest(device->rules.vm_address);
+  send_request();
+  // A guest may ignore the gateway's address, which is outside its subnet, but it answers a probe.
+  // One that is still acquiring its address would see a conflict, so only a silent VM with flows,
+  // as after a move, gets one.
+  const VmEntry& entry = *tables_->GetEntry<VmEntry>(device - devices_.data());
+  const uint32_t share_index = entry.settings.Get().share_index;
+  if (tunnel::LoadShared(device->mac_address) != 0 ||
+      tunnel::LoadShared(tables_->GetEntry<FlowShare>(share_index)->entry_count) == 0) {
+    return;
+  }
+  request.WriteArpProbe(device->rules.vm_address);
+  send_request();
 }
 
 bool KernelDataPath::ReadEvents(EventVisitor visit) {
@@ -297,13 +389,13 @@ int KernelDataPath::HandleRecord(void* data_path, void* record, size_t size) {
 }
 
 void KernelDataPath::WritePacket(VmId vm, Bytes packet) {
-  const VmSlot slot = FindVmSlot(*tables_, vm);
-  if (slot == kNoVmSlot || devices_[slot].vm != vm) return;
+  const VmDeviceEntry* device = FindDevice(vm);
+  if (device == nullptr) return;
   std::array<uint8_t, 2 * sizeof(uint64_t)> header{};
-  WriteVmEthernetHeader(devices_[slot], header.data());
+  WriteVmEthernetHeader(*device, header.data());
   sockaddr_ll address{.sll_family = AF_PACKET,
                       .sll_protocol = htobe16(ETH_P_IP),
-                      .sll_ifindex = static_cast<int>(devices_[slot].interface_index)};
+                      .sll_ifindex = static_cast<int>(device->interface_index)};
   std::array<iovec, 2> vectors = {
       {{header.data(), ETH_HLEN}, {const_cast<uint8_t*>(packet.data()), packet.size()}}};
   const msghdr message{&address, sizeof(address), vectors.data(), vectors.size()};

@@ -3,12 +3,14 @@
 #include <filesystem>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "absl/status/statusor.h"
 #include "bpf/object.h"
 #include "bpf/tc_filter.h"
 #include "host/host_config.h"
 #include "host/kernel/copy_ring_reader.h"
+#include "host/kernel/ingress_filters.h"
 #include "io/tun_device.h"
 #include "os/file_descriptor.h"
 
@@ -36,32 +38,46 @@ class KernelDataPath final : public VmPacketSink {
   // Removes the programs of `host` from all interfaces of the current network namespace, and its
   // pins in `node_directory`. Its agent must not run.
   static absl::Status Unload(const std::filesystem::path& node_directory, HostId host);
+  // Those of the current network namespace on which `host` has a filter for `role`.
+  static std::set<uint32_t> ListInterfaces(HostId host, IngressRole role);
   ~KernelDataPath() override;
 
   // Any thread may call these. They act on the current network namespace.
 
   void SetOutputInterface(RouterId router, uint32_t interface_index);
-  // Takes the datagrams that arrive on that interface.
-  absl::Status AttachToUnderlay(uint32_t interface_index) const;
-  bool IsAttachedToUnderlay(uint32_t interface_index) const;
+  absl::StatusOr<IngressFilters> ReadFilters(uint32_t interface_index) const;
+  // Takes the datagrams that arrive on an interface of the underlay, or the frames of a VM's
+  // Ethernet device, which it drops unless that is bound. See IngressFilters::InstallProgram().
+  absl::StatusOr<IngressFilters::Outcome> InstallProgram(uint32_t interface_index,
+                                                         IngressRole role) const;
+  // Those that have a TC or XDP program of this host, also of an earlier agent.
+  std::set<uint32_t> ListUnderlayInterfaces() const;
+  absl::Status DetachFromUnderlay(uint32_t interface_index) const;
   // Lets GRO merge its deliveries. Fails if the driver has no XDP, or runs another program.
   absl::Status AttachXdp(uint32_t interface_index) const;
   void DetachXdp(uint32_t interface_index) const;
-  // Takes the frames of a VM's Ethernet device, and drops them unless it is bound.
-  absl::Status AttachToVmDevice(uint32_t interface_index) const;
+  // Replaces the programs that earlier agents have left on VMs' devices, which read their tables.
+  absl::Status ReplaceVmPrograms() const;
   // Exchanges the packets of a TUN device with the veth device `tun_index` ^ kTunPeerFlag.
   absl::Status AttachToTun(uint32_t tun_index) const;
+  static bool IsAttachedToTun(uint32_t tun_index);
   static void DetachFromTun(uint32_t tun_index);
 
-  // Sends an ARP request to a VM on a TAP device if no frame has shown its MAC address yet.
-  void ResolveMacAddress(VmId vm);
+  // Returns the one that the VM's frames have shown, or 0.
+  uint64_t GetMacAddress(VmId vm);
+  // Does nothing unless the VM has a TAP device. See FrameRules for `is_announced`.
+  void SendArpRequest(VmId vm, bool is_announced);
+  // Returns the index of the device that an agent has bound to `vm` under `device_name`, or 0.
+  uint32_t FindBoundDevice(VmId vm, std::string_view device_name) const;
 
   // The rest is for the agent's thread.
 
   HostTables& tables() { return *tables_; }
   CopySource& copies() { return *copies_; }
   // Makes the Ethernet device that of `vm`, which the tables must have, until that is detached.
-  absl::Status BindDevice(VmId vm, uint32_t interface_index, const FrameRules& rules);
+  // With the index 0 the VM has no device.
+  absl::Status BindDevice(VmId vm, uint32_t interface_index, const FrameRules& rules,
+                          std::string_view device_name = "");
   // Readable for epoll while there are events.
   int GetEventDescriptor() const { return object_->GetMapDescriptor("agent_queue"); }
   // Visits and removes a bounded number of events. Returns false if more may remain.
@@ -72,6 +88,7 @@ class KernelDataPath final : public VmPacketSink {
   explicit KernelDataPath(Options options) : options_(std::move(options)) {}
 
   std::filesystem::path GetXdpLinkPath(uint32_t interface_index) const;
+  VmDeviceEntry* FindDevice(VmId vm);  // Null if the VM has none.
   absl::Status LoadObject();
   absl::Status MapTables();
   absl::Status OpenCommandDevice();

@@ -136,9 +136,11 @@ class HostDevicesTest : public os::NetworkNamespaceFixture {
     agent_ = CreateAgent(path_->tables(), path_->copies());
     ASSERT_EQ(path_->BindDevice(kVm, if_nametoindex("tap0"), {}), absl::OkStatus());
     path_->SetOutputInterface(RouterId{0}, if_nametoindex("nic0"));
-    ASSERT_EQ(path_->AttachToUnderlay(if_nametoindex("nic0")), absl::OkStatus());
+    ASSERT_EQ(path_->InstallProgram(if_nametoindex("nic0"), IngressRole::kUnderlay).status(),
+              absl::OkStatus());
     ASSERT_EQ(path_->AttachXdp(if_nametoindex("nic0")), absl::OkStatus());
-    ASSERT_EQ(path_->AttachToVmDevice(if_nametoindex("tap0")), absl::OkStatus());
+    ASSERT_EQ(path_->InstallProgram(if_nametoindex("tap0"), IngressRole::kVmDevice).status(),
+              absl::OkStatus());
   }
   void EnableChecksumOffload() const {
     ASSERT_TRUE(os::RunInNetworkNamespace(os::GetDescriptorPath(fabric_namespace_), [] {
@@ -433,7 +435,8 @@ TEST_F(HostDevicesTest, FloodForTheAgentCostsAnotherVmNoPacket) {
                 tunnel::IssueToken(kClusterKey, {kOtherVm, TenantId{2}, kInside.address}, kListen)),
             absl::OkStatus());
   ASSERT_EQ(path_->BindDevice(kOtherVm, if_nametoindex("tap1"), {}), absl::OkStatus());
-  ASSERT_EQ(path_->AttachToVmDevice(if_nametoindex("tap1")), absl::OkStatus());
+  ASSERT_EQ(path_->InstallProgram(if_nametoindex("tap1"), IngressRole::kVmDevice).status(),
+            absl::OkStatus());
   // Together the bursts exceed the queue, so its share must shrink as the agent reads.
   constexpr size_t kBurstCount = 8;
   constexpr size_t kBurstSize = 2000;
@@ -486,7 +489,8 @@ TEST_F(HostDevicesTest, XdpProgramOfOldTablesDeliversNothingToTheNextVmOfASlot) 
             absl::OkStatus());
   OpenTap("tap1");
   ASSERT_EQ(path_->BindDevice(other_vm, if_nametoindex("tap1"), {}), absl::OkStatus());
-  ASSERT_EQ(path_->AttachToUnderlay(if_nametoindex("nic0")), absl::OkStatus());
+  ASSERT_EQ(path_->InstallProgram(if_nametoindex("nic0"), IngressRole::kUnderlay).status(),
+            absl::OkStatus());
   SendToHost(MakeDatagram(packet));
   EXPECT_EQ(ReceiveAtVm(300ms), Buffer());
   EXPECT_EQ(agent_->GetStatus().counters.at("packets_to_vms"), 0);

@@ -37,6 +37,14 @@ inline int ClassifyVmFrame(const SocketBuffer& frame, VmDeviceEntry& device, Fra
     }
     return TC_ACT_UNSPEC;
   }
+  if (frame_class == kGatewayArpReply) return TC_ACT_SHOT;
+  if (frame_class == kSwitchBroadcast) {
+    head.SetBroadcastDestination();
+    if (frame.WriteBytes<ETH_ALEN>(0, ETH_ALEN, head.data())) {
+      bpf::CallHelper<BPF_FUNC_skb_change_type>(&frame.context(), uint64_t{PACKET_BROADCAST});
+      return TC_ACT_UNSPEC;
+    }
+  }
   if (frame_class == kGatewayArpRequest) {
     head.ConvertToArpReply();
     if (frame.WriteBytes<kSize>(0, kSize, head.data())) {

@@ -1,0 +1,17 @@
+# Replies went to a wrong MAC address
+
+**Found by** model testers of devices and of real guests. An idle VM got no reply after it changed its address, or after a migration whose first frame was the hypervisor's RARP with another address.
+A moved guest with `arp_ignore=2` never answered the gateway. A guest that returned to a former host was unreachable from its private network for 53 s.
+
+**Cause.** The agent sent ARP requests only until any frame had shown an address, and kept that address across a detach. The requests come from 169.254.0.1, which is outside the guest's subnet.
+
+**Fix.** A detach forgets the address. The agent asks at each maintenance while the address is unknown or new, and then at doubling intervals up to 5 s. A VM that has flows and has sent no frame also gets an ARP probe,
+which Linux answers whatever its `arp_ignore` and `rp_filter` are, up to `arp_ignore=2`. Replies go on to the bridge until the interval is 5 s, so the bridge learns the VM's port.
+
+**A wrong guess.** I first consumed every reply, because the bridge floods it. That flood is what tells the other hosts where a migrated VM is.
+
+**Rejected.** Learning only from frames with the VM's IP address: the RARP frame is usually right, and earlier. Probes for every VM: a guest that is acquiring its address takes one for a conflict (RFC 5227).
+
+**Cost.** One ARP request and reply for each `--tap` VM every 5 s.
+
+**Tests.** `test_vm_frames.py`.

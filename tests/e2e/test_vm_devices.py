@@ -1,0 +1,188 @@
+"""Other tools change the devices and filters of attached VMs."""
+
+import functools
+import json
+
+import pytest
+
+from harness.api import Api
+from harness.churn import assert_delivery
+from harness.cluster import BINARY, run_command
+from harness.taps import (PORT, add_tap_guest, attach_guest, connect_pair, create_tap_device,
+                          get_problems, has_egress, is_delivered, run_script)
+from harness.vms import get_vm_states
+from harness.waiting import wait_until
+
+ACCEPT_ALL = "protocol all u32 match u32 0 0 flowid :1"
+TUN_VM = "vm-1-0"
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(shards=2, routers=1, hosts=1, tenants=1)
+
+
+@pytest.fixture
+def add_guest(cluster, cleanup):
+    return functools.partial(add_tap_guest, cluster, cleanup)
+
+
+def reaches_host(cluster, guest):
+    """Its device has the gateway's MAC address, so that an unconfined guest does."""
+    run_script(cluster, "host-0", """
+        sysctl net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.tap7.rp_filter=0
+        ip link set tap7 address 02:00:a9:fe:00:01""")
+    run_script(cluster, guest, "ip neighbor replace 169.254.0.1 lladdr 02:00:a9:fe:00:01 dev eth0")
+    address = cluster.describe_node("host-0")["address"]
+    return is_delivered(cluster, guest, "host-0", (address, PORT))
+
+
+def list_program_ids(cluster, device):
+    text = run_script(cluster, "host-0", f"tc -json filter show dev {device} ingress")
+    return [row["options"]["prog"]["id"] for row in json.loads(text) if "options" in row]
+
+
+def restart_agent(cluster):
+    cluster.stop_node("host-0")
+    cluster.start_node("host-0")
+
+
+@pytest.mark.parametrize("script", [
+    "tc qdisc del dev tap7 clsact",
+    "tc filter del dev tap7 ingress",
+    f"""tc qdisc del dev tap7 clsact
+        tc qdisc add dev tap7 ingress
+        tc filter add dev tap7 parent ffff: priority 1 {ACCEPT_ALL}""",
+    "tc filter add dev tap7 ingress priority 1 protocol all bpf bytecode '1,6 0 0 1,' flowid :1",
+], ids=["deleted-qdisc", "deleted-filter", "earlier-filter", "same-priority"])
+def test_agent_confines_a_vm_again(cluster, add_guest, script):
+    guest = add_guest(7)
+    attach_guest(cluster, 7)
+    client, server = connect_pair(cluster, guest)
+    assert not reaches_host(cluster, guest)
+    cluster.pause_node("host-0")
+    run_script(cluster, "host-0", script)
+    assert reaches_host(cluster, guest)
+    cluster.resume_node("host-0")
+    wait_until(lambda: "tap7 of VM 7" in get_problems(cluster).get("host_device_repaired", ""),
+               "status names the repair")
+    assert not reaches_host(cluster, guest)
+    assert_delivery(client, server)
+
+
+def test_filter_that_is_added_without_an_agent_gets_no_frame_first(cluster, add_guest):
+    guest = add_guest(7)
+    attach_guest(cluster, 7)
+    cluster.stop_node("host-0")
+    for priority in (1, 2):
+        command = f"tc filter add dev tap7 ingress priority {priority} {ACCEPT_ALL}"
+        cluster.run_in("host-0", *command.split(), check=False)
+    assert not reaches_host(cluster, guest)
+    assert has_egress(cluster, guest)
+
+
+def test_attach_that_cannot_be_confined_is_refused(cluster, add_guest):
+    guest = add_guest(7)
+    for script, cause in [
+            ("tc qdisc add dev tap7 ingress", "has an ingress qdisc"),
+            (f"""tc qdisc del dev tap7 ingress
+                 tc qdisc add dev tap7 clsact
+                 tc filter add dev tap7 ingress priority 1 {ACCEPT_ALL}""", "u32 filter")]:
+        run_script(cluster, "host-0", script)
+        result = attach_guest(cluster, 7, check=False)
+        assert result.returncode == 1 and cause in result.stderr
+        assert get_vm_states(cluster, 7) == {}
+    run_script(cluster, "host-0", f"""
+        tc filter del dev tap7 ingress
+        tc filter add dev tap7 ingress priority 2 {ACCEPT_ALL}""")
+    attach_guest(cluster, 7)
+    assert not reaches_host(cluster, guest)
+    assert has_egress(cluster, guest)
+
+
+def test_device_has_one_vm_under_any_name(cluster, add_guest):
+    guest = add_guest(7)
+    add_guest(8)
+    attach_guest(cluster, 7)
+    client, server = connect_pair(cluster, guest)
+    run_script(cluster, "host-0", """
+        ip link set tap7 down name port7
+        ip link set port7 up
+        ip link property add dev port7 altname tap9""")
+    attach_guest(cluster, 8)
+    assert_delivery(client, server)
+    restart_agent(cluster)
+    assert_delivery(client, server)
+    result = attach_guest(cluster, 9, check=False)
+    assert result.returncode == 1 and "VM 7 and VM 9 both use device" in result.stderr
+    assert_delivery(server, client)
+
+
+def test_deleted_device_fails_the_check_until_it_is_recreated(cluster, add_guest):
+    guest = add_guest(7)
+    attach_guest(cluster, 7)
+    index = json.loads(run_script(cluster, "host-0", "ip -json link show tap7"))[0]["ifindex"]
+    run_script(cluster, "host-0", f"""
+        ip link delete tap7
+        ip link add other index {index} type veth peer name other-peer""")
+    wait_until(lambda: get_vm_states(cluster, 7) == {"host-0": "no_device"}, "the VM has no device")
+    assert cluster.run("status", "--check", check=False).returncode == 1
+    assert list_program_ids(cluster, "other") == []
+    create_tap_device(cluster, 7)
+    wait_until(lambda: has_egress(cluster, guest), "the VM has egress")
+    assert not reaches_host(cluster, guest)
+    assert "vm_no_device" not in get_problems(cluster)
+
+
+def test_restart_leaves_a_disabled_device_down_and_no_old_program(cluster, add_guest):
+    for number in (7, 8):
+        add_guest(number)
+        attach_guest(cluster, number)
+    cluster.run("vm", "detach", 8)
+    run_script(cluster, "host-0", "ip link set tap7 down")
+    restart_agent(cluster)
+    assert run_script(cluster, "host-0", "ip link show tap7 up") == ""
+    [program_id] = list_program_ids(cluster, "tap7")
+    assert list_program_ids(cluster, "tap8") == [program_id]
+
+
+def test_agent_restores_the_path_of_a_tun_device(cluster):
+    bridge = "$(ip -brief link | grep -o '^nat_[0-9a-f]*')"
+    for namespace, script in [("host-0", f"ip link delete {bridge}"),
+                              ("host-0", f"tc qdisc del dev {bridge} clsact"),
+                              (TUN_VM, f"ip link set {bridge} down"),
+                              (TUN_VM, "tc qdisc del dev eth0 clsact")]:
+        run_script(cluster, namespace, script)
+        wait_until(lambda: has_egress(cluster, TUN_VM), f"the VM has egress after {script}", 10)
+    run_script(cluster, TUN_VM, "ip link delete eth0")
+    wait_until(lambda: "vm_no_device" in get_problems(cluster), "status lists the VM")
+    cluster.run("reload", "host-0")
+    assert has_egress(cluster, TUN_VM)
+
+
+def test_unload_gives_a_tun_device_back(cluster):
+    cluster.stop_node("host-0")
+    cluster.run_in("host-0", BINARY, "host", "unload", "--config",
+                   cluster.state_directory / "nodes/host-0/config.toml")
+    assert run_script(cluster, TUN_VM, "tc filter show dev eth0 egress") == ""
+    for namespace in ("host-0", TUN_VM):
+        assert "nat_" not in run_script(cluster, namespace, "ip link")
+    cluster.start_node("host-0")
+    wait_until(lambda: has_egress(cluster, TUN_VM), "the VM has egress")
+
+
+def test_returned_host_does_not_report_a_vm_that_runs_elsewhere(start_cluster, cleanup):
+    cluster = start_cluster(shards=2, routers=1, hosts=2, tenants=1)
+    guest = add_tap_guest(cluster, cleanup, 7)
+    attach_guest(cluster, 7)
+    cluster.crash_node("host-0")
+    with cluster.enter_namespace(guest):
+        run_command("ip", "link", "delete", "eth0")
+    create_tap_device(cluster, 7, "host-1")
+    body = {"tenant": 7, "address": "10.0.0.7", "host": "host-1", "tap": "tap7"}
+    assert Api(cluster).send_request("PUT", "/v1/vms/7", body)[0] < 300
+    cluster.start_node("host-0")
+    wait_until(lambda: get_vm_states(cluster, 7) == {"host-0": "rejected", "host-1": "accepted"},
+               "the shards reject the former attachment")
+    assert "vm_no_device" not in get_problems(cluster)
+    assert has_egress(cluster, guest)
