@@ -125,6 +125,10 @@ void Cluster::StartShard(Node node, Machine& machine) {
 
   StartShardWorkers(node, machine, /*saved=*/nullptr);
   const auto distribute_state = [this, node](const store::ClusterStatePointer& state) {
+    if (!state->seed_status.ok()) {  // The process exits, and the next one discards its tables.
+      KillProcess(node);
+      return StartNode(node);
+    }
     for (int index = 0; index < options_.shard_worker_count; ++index) {
       GetWorker(node, index).QueueInput([this, node, index, state](Time now) {
         GetCore<shard::ShardWorker>(node, index).HandleClusterState(now, state);

@@ -45,7 +45,7 @@ void Cluster::RestartProcess(Node shard) {
     next.GetEntry<fastpath::AdmissionEntry>(index)->refusals.InheritRefusals(
         tables.GetEntry<fastpath::AdmissionEntry>(index)->refusals);
   }
-  store_.RepeatWatchedState(shard);  // The saved state is only a part of it.
+  store_.RestartWatch(shard, saved->cluster_state);
 }
 
 void Cluster::StartShardWorkers(Node node, Machine& machine, const shard::SavedShard* saved) {

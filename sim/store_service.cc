@@ -90,9 +90,12 @@ store::ClusterStatePointer StoreService::StartWatch(Node client, StateHandler ha
   return watch->state;
 }
 
-void StoreService::RepeatWatchedState(Node client) {
-  Version& version = watches_.at(client)->delivered_version;
-  version.revision = std::max<store::Revision>(version.revision - 1, 0);
+void StoreService::RestartWatch(Node client, const store::ClusterStatePointer& seed) {
+  std::shared_ptr<Watch>& watch = watches_.at(client);
+  // No version of the store equals this one, so the first event is a listing.
+  watch = std::make_shared<Watch>(Watch{client, watch->handler, {.restore_count = -1}});
+  watch->builder.SetSeed(seed);
+  watch->state = seed;
   ScheduleWatchEvents(kNotificationDelay, is_notification_scheduled_);
 }
 

@@ -37,13 +37,14 @@ class StoreService {
   // and catches up after lost events.
   store::ClusterStatePointer StartWatch(Node client, StateHandler handler);
   void StopWatch(Node client) { watches_.erase(client); }
-  // Whether `client` has seen the current contents, and knows no record that they lack.
   // The last state that the watch of `client` has delivered.
   store::ClusterStatePointer GetWatchedState(Node client) const {
     return watches_.at(client)->state;
   }
-  // The watch of `client` delivers the current state again, once the store can reach it.
-  void RepeatWatchedState(Node client);
+  // Replaces the watch of `client` with that of a new process, which knows only `seed` until the
+  // store can reach it.
+  void RestartWatch(Node client, const store::ClusterStatePointer& seed);
+  // Whether `client` has seen the current contents, and knows no record that they lack.
   bool IsInSync(Node client) const;
 
   store::MemoryStore TakeBackup() const { return store_; }

@@ -189,6 +189,12 @@ void Client::StartWatch(StateCallback callback) {
   });
 }
 
+void Client::SeedWatch(store::ClusterStatePointer seed) {
+  Implementation* implementation = implementation_.get();
+  implementation->loop->ScheduleTask(
+      0s, [implementation, seed = std::move(seed)] { implementation->watcher.SetSeed(seed); });
+}
+
 void Client::StartQuotaProbes() {
   Implementation* implementation = implementation_.get();
   implementation->loop->ScheduleTask(0s, [implementation] { implementation->ProbeQuota(); });
@@ -263,7 +269,7 @@ absl::StatusOr<store::ClusterStatePointer> Client::ApplyChange(
   }
   store::ClusterStatePointer state;
   const auto attempt_change = [&]() -> absl::Status {
-    store::ClusterStateBuilder builder;
+    store::ClusterStateBuilder builder(std::chrono::system_clock::now().time_since_epoch() / 1ms);
     ASSIGN_OR_RETURN(state, implementation_->ListKeys(ranges, deadline, builder));
     if (!state->decode_errors.empty()) return absl::DataLossError(state->decode_errors.front());
     ASSIGN_OR_RETURN(const store::Transaction transaction, planner(*state));

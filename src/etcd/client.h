@@ -39,6 +39,8 @@ class Client {
   // Follows all records, and reconnects as needed. Calls `callback` with the first or current state
   // and after every change. A later call replaces the callback.
   void StartWatch(StateCallback callback);
+  // Adds what etcd has lost of `seed` to the watch's later states, with its repairs.
+  void SeedWatch(store::ClusterStatePointer seed);
   bool IsWatching() const;
 
   // Tests every few seconds, without changing a record, whether etcd's quota permits a write.

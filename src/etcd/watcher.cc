@@ -26,6 +26,13 @@ void Watcher::Start(std::function<void(store::ClusterStatePointer)> on_state) {
   SelectMember();
 }
 
+void Watcher::SetSeed(store::ClusterStatePointer seed) {
+  builder_.SetSeed(std::move(seed));
+  if (state_ == nullptr) return;
+  state_ = builder_.ApplyChanges(state_->revision, {});
+  on_state_(state_);
+}
+
 void Watcher::SelectMember() {
   caller_.StartCall(kRangePath, EncodeProbeRequest(), caller_.ExtendTimeout(kProbeTimeout),
                     [this](const auto& response) { RestartOnError(HandleSelection(response)); });

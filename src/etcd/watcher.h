@@ -20,6 +20,8 @@ class Watcher {
       : loop_(loop), caller_(caller), events_(events) {}
 
   void Start(std::function<void(store::ClusterStatePointer)> on_state);
+  // See store::ClusterStateBuilder::SetSeed().
+  void SetSeed(store::ClusterStatePointer seed);
 
   // Null before the first listing has completed.
   const store::ClusterStatePointer& state() const { return state_; }

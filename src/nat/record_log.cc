@@ -32,10 +32,12 @@ void RecordLog::FreeBlocks(const Chain& chain) {
   for (Block* block : chain.blocks) storage_.FreeBlock(*block);
 }
 
-void RecordLog::AppendRecord(Time time, Bytes bytes) {
-  AppendTo(current_, time, bytes);
+void RecordLog::AppendRecords(Time time, std::span<const Bytes> records) {
+  for (const Bytes bytes : records) {
+    AppendTo(current_, time, bytes);
+    if (rewrite_) AppendTo(*rewrite_, time, bytes);
+  }
   storage_.header().log_state.Store(current_.state);
-  if (rewrite_) AppendTo(*rewrite_, time, bytes);
 }
 
 void RecordLog::AppendTo(Chain& chain, Time time, Bytes bytes) {

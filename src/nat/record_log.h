@@ -25,7 +25,9 @@ class RecordLog {
   RecordLog& operator=(const RecordLog&) = delete;
 
   // `bytes` are 1 to kMaxRecordSize. During a rewrite, both logs get the record.
-  void AppendRecord(Time time, Bytes bytes);
+  void AppendRecord(Time time, Bytes bytes) { AppendRecords(time, {&bytes, 1}); }
+  // The next process reads all of `records` or none.
+  void AppendRecords(Time time, std::span<const Bytes> records);
 
   // Whether the log has grown by half, plus `extra_byte_count`, since its last rewrite.
   bool IsRewriteDue(size_t extra_byte_count = 0) const;

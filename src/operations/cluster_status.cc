@@ -313,7 +313,8 @@ bool ClusterStatus::IsInconsistent() const {
     return slice.problem == "owner_not_serving" || (slice.problem == "buddy_down" && slice.buddy &&
                                                     FindShard(*slice.buddy)->node.IsReachable());
   };
-  return std::ranges::any_of(slices, has_unexpected_role) || IsStoreBehind();
+  return std::ranges::any_of(slices, has_unexpected_role) || IsStoreBehind() ||
+         std::ranges::count(problems, "map_missing", &Problem::kind) > 0;
 }
 
 void ClusterStatus::AddRemainingWork(const ShardStatus& shard, bool is_drain,

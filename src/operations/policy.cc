@@ -66,7 +66,7 @@ absl::StatusOr<std::vector<store::RuleRecord>> ListRules(OperatorClient& client)
 absl::StatusOr<RuleChange> AddRule(OperatorClient& client, const store::RuleMatch& match,
                                    bool is_denied) {
   const auto plan = [&](const store::ClusterState& state) {
-    return policy::PlanRuleAddition(state.rules, match, is_denied);
+    return policy::PlanRuleAddition(state.rules, match, is_denied, state.read_time_ms);
   };
   bool has_changed = false;
   ASSIGN_OR_RETURN(const auto state,
@@ -76,7 +76,7 @@ absl::StatusOr<RuleChange> AddRule(OperatorClient& client, const store::RuleMatc
 
 absl::StatusOr<RuleChange> RemoveRule(OperatorClient& client, store::RuleId id) {
   const auto plan = [&](const store::ClusterState& state) {
-    return policy::PlanRuleRemoval(state.rules, id);
+    return policy::PlanRuleRemoval(state.rules, id, state.read_time_ms);
   };
   bool has_changed = false;
   ASSIGN_OR_RETURN(const auto state, ChangeRules(client, store::GetRuleKey(id), plan, has_changed));

@@ -470,6 +470,17 @@ void DetectSharedDomains(const ClusterStatus& status, Problems& problems) {
   if (is_avoidable) problems.back().makes_unhealthy = true;
 }
 
+void DetectMissingMap(const ClusterStatus& status, Problems& problems) {
+  const auto lacks_map = [&](const SliceStatus& slice) {
+    return slice.report.contains("min_map_version") &&
+           status.map_version < std::max(slice.report.at("min_map_version").get<MapVersion>(), 1U);
+  };
+  AddSliceProblem(status, kCritical, "map_missing", lacks_map,
+                  "new flows are refused, because no shard has the map that they need; finish "
+                  "`shardnat shard add`, or start the shards that ran before etcd lost data",
+                  problems);
+}
+
 void DetectSliceProblems(const ClusterStatus& status, Problems& problems) {
   std::set<std::pair<bool, std::string>> causes;
   for (const SliceStatus& slice : status.slices) {
@@ -492,6 +503,7 @@ void DetectSliceProblems(const ClusterStatus& status, Problems& problems) {
                                 ExplainSliceCause(cause)),
                     problems);
   }
+  DetectMissingMap(status, problems);
   DetectClosedSlices(status, problems);
   DetectUnreturnedLeases(status, problems);
   DetectPortShortage(status, problems);

@@ -75,7 +75,8 @@ class Rebalancer {
     }
   }
 
-  absl::StatusOr<MapPointer> BuildMap(MapVersion version, const BucketHashKey& hash_key) {
+  absl::StatusOr<MapPointer> BuildMap(MapVersion version, const BucketHashKey& hash_key,
+                                      std::vector<uint64_t> creation_times_ms = {}) {
     RETURN_IF_ERROR(ComputeSurpluses());
     ReturnBucketsToHolders();
     for (size_t limit = 0; limit <= kMaxPreviousHolderCount; ++limit) MoveBuckets(limit);
@@ -83,7 +84,8 @@ class Rebalancer {
     PlacementMap::Contents contents{.version = version,
                                     .hash_key = hash_key,
                                     .slices = slices_,
-                                    .removal_versions = removal_versions_};
+                                    .removal_versions = removal_versions_,
+                                    .creation_times_ms = std::move(creation_times_ms)};
     for (Bucket bucket = 0; bucket < home_indexes_.size(); ++bucket) {
       contents.homes.push_back(slices_[home_indexes_[bucket]].id);
       std::ranges::sort(holders_[bucket]);
@@ -180,10 +182,15 @@ absl::StatusOr<MapPointer> CreateFirstMap(std::vector<SliceEntry> slices,
   return Rebalancer(std::move(slices), bucket_count).BuildMap(1, hash_key);
 }
 
-absl::StatusOr<MapPointer> CreateNextMap(const PlacementMap& map, std::vector<SliceEntry> slices) {
+absl::StatusOr<MapPointer> CreateNextMap(const PlacementMap& map, std::vector<SliceEntry> slices,
+                                         uint64_t creation_time_ms) {
+  constexpr size_t kMaxCreationTimeCount = 1024;
+  std::vector<uint64_t> times_ms = map.contents().creation_times_ms;
+  if (times_ms.size() >= kMaxCreationTimeCount) times_ms.erase(times_ms.begin());
+  times_ms.push_back(creation_time_ms);
   Rebalancer rebalancer(std::move(slices), map.bucket_count());
   rebalancer.LoadAssignment(map);
-  return rebalancer.BuildMap(map.version() + 1, map.contents().hash_key);
+  return rebalancer.BuildMap(map.version() + 1, map.contents().hash_key, std::move(times_ms));
 }
 
 }  // namespace shardnat::placement

@@ -15,7 +15,8 @@ absl::StatusOr<MapPointer> CreateFirstMap(std::vector<SliceEntry> slices,
 // Returns the version after `map` for a new set of slices and weights. Each slice gets its share
 // to within one bucket, and only the buckets that must move do. A moved bucket's old home becomes a
 // previous holder, unless it is absent from `slices`. Fails if a bucket would exceed
-// kMaxPreviousHolderCount.
-absl::StatusOr<MapPointer> CreateNextMap(const PlacementMap& map, std::vector<SliceEntry> slices);
+// kMaxPreviousHolderCount. See PlacementMap::GetCreationTimeMs() for `creation_time_ms`.
+absl::StatusOr<MapPointer> CreateNextMap(const PlacementMap& map, std::vector<SliceEntry> slices,
+                                         uint64_t creation_time_ms = 0);
 
 }  // namespace shardnat::placement

@@ -159,6 +159,8 @@ std::string EncodeMap(const PlacementMap& map, MapDetail detail, const Placement
   if (detail == MapDetail::kWithHolders) {
     EncodePairs(map.contents().holdings, *message.mutable_holdings());
     EncodeRemovalVersions(map, message);
+    const std::vector<uint64_t>& times_ms = map.contents().creation_times_ms;
+    message.mutable_creation_times_ms()->Add(times_ms.begin(), times_ms.end());
   }
   return message.SerializeAsString();
 }
@@ -183,6 +185,8 @@ absl::StatusOr<MapPointer> DecodeMap(const std::string& encoding, const Placemen
   ASSIGN_OR_RETURN(contents.holdings, DecodePairs(message.holdings(), contents.homes.size()));
   ASSIGN_OR_RETURN(contents.removal_versions,
                    DecodeRemovalVersions(message, contents.homes.size()));
+  contents.creation_times_ms = {message.creation_times_ms().begin(),
+                                message.creation_times_ms().end()};
   return PlacementMap::Create(std::move(contents));
 }
 

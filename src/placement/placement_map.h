@@ -56,6 +56,8 @@ class PlacementMap {
     std::vector<Holding> holdings;   // Sorted. Never names a bucket's home.
     // Indexed by bucket, or empty if all are 0. See GetRemovalVersion().
     std::vector<MapVersion> removal_versions;
+    // Of the last versions, ending with this one. See GetCreationTimeMs().
+    std::vector<uint64_t> creation_times_ms{};
   };
 
   // Fails if `contents` breaks a rule stated above or names a slice that is not in `slices`.
@@ -83,6 +85,13 @@ class PlacementMap {
     return contents_.removal_versions.empty() ? 0 : contents_.removal_versions[bucket];
   }
   MapVersion GetLastRemovalVersion() const { return last_removal_version_; }
+  // The Unix time at which `version`, this one or an ancestor, was created, or 0 if it is unknown.
+  // It distinguishes the maps with one version that a restore of the store allows.
+  uint64_t GetCreationTimeMs(MapVersion version) const {
+    const std::vector<uint64_t>& times_ms = contents_.creation_times_ms;
+    const size_t age = contents_.version - version;
+    return age < times_ms.size() ? times_ms[times_ms.size() - 1 - age] : 0;
+  }
   // Returns null if the map has no such slice. Never null for a home or a holder.
   const SliceEntry* FindSlice(SliceId slice) const;
 

@@ -11,9 +11,11 @@ inline constexpr size_t kMaxRuleCount = 65'536;
 const store::RuleRecord* FindRuleWithMatch(const RuleTable& rules, const store::RuleMatch& match);
 
 // Both return an empty transaction if nothing must change. An addition fails with kAlreadyExists
-// if a rule with that match has the other action.
+// if a rule with that match has the other action. See store::ClusterState for `read_time_ms`.
 absl::StatusOr<store::Transaction> PlanRuleAddition(const RuleTable& rules,
-                                                    const store::RuleMatch& match, bool is_denied);
-store::Transaction PlanRuleRemoval(const RuleTable& rules, store::RuleId id);
+                                                    const store::RuleMatch& match, bool is_denied,
+                                                    uint64_t read_time_ms = 0);
+store::Transaction PlanRuleRemoval(const RuleTable& rules, store::RuleId id,
+                                   uint64_t read_time_ms = 0);
 
 }  // namespace shardnat::policy

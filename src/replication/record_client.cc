@@ -124,7 +124,9 @@ bool RecordClient::Supersedes(const store::SliceRecord& other) const {
 }
 
 Time RecordClient::Poll(Time now) {
-  if (repair_ && now >= GetNextSubmitTime(write_)) {
+  // Until the watch has compared the seed with the store, that may belong to a new cluster.
+  if (repair_ && now >= GetNextSubmitTime(write_) &&
+      !context_.environment.GetClusterState().is_seed) {
     Submit(now, write_, {.conditions = {stored_}, .writes = {store::EncodeRecord(*repair_)}});
   }
   if (needs_read_ && now >= GetNextSubmitTime(read_)) {

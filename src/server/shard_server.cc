@@ -14,6 +14,7 @@
 #include "shard/uplink_monitor.h"
 #include "store/actions.h"
 #include "store/queries.h"
+#include "store/seed.h"
 
 namespace shardnat::server {
 namespace {
@@ -127,10 +128,13 @@ absl::Status ShardServer::StartWorkers() {
   }
   RETURN_IF_ERROR(StartCores(state, saved ? &*saved : nullptr));
   watched_state_ = state;
-  etcd_->StartWatch([this](const store::ClusterStatePointer& new_state) {
-    watched_state_ = new_state;
-    for (StoreBridge& bridge : bridges_) bridge.PublishState(new_state);
-  });
+  etcd_->StartWatch(
+      [this, has_resumed = saved.has_value()](const store::ClusterStatePointer& new_state) {
+        if (has_resumed && !new_state->seed_status.ok())
+          return AbandonTables(new_state->seed_status);
+        watched_state_ = new_state;
+        for (StoreBridge& bridge : bridges_) bridge.PublishState(new_state);
+      });
   etcd_->StartQuotaProbes();
   RETURN_IF_ERROR(StartUsageService());
   const auto handle_result = [this, monitor = shard::UplinkMonitor(),
@@ -230,21 +234,47 @@ absl::StatusOr<std::optional<shard::SavedShard>> ShardServer::FindNeededTables()
   const bool has_crashed_twice = table_directory_->TakeRepeatedCrash();
   absl::StatusOr<std::optional<shard::SavedShard>> saved = table_directory_->ReadPreviousTables();
   if (saved.ok() && !*saved) return std::nullopt;
-  if (saved.ok() && (*saved)->identity.settings != identity_.settings) {
-    saved = MakeFailedPrecondition("listen, workers, prefix or ports has changed");
-  }
-  if (!saved.ok()) {
+  const auto discard_tables = [&](const absl::Status& cause) {
     GetEventSink().ReportEvent({Event::Severity::kWarning, "tables_discarded",
                                 fmt::format("starting without the previous process's tables: {}",
-                                            std::string(saved.status().message()))});
+                                            std::string(cause.message()))});
     return std::nullopt;
+  };
+  if (!saved.ok()) return discard_tables(saved.status());
+  const store::ClusterStatePointer& seed = (*saved)->cluster_state;
+  // The machine of a removed shard may join another cluster, which has no map yet.
+  if (GetMembership(*seed, (*saved)->identity.settings.shard) == store::Membership::kRemoved &&
+      !(*saved)->IsNeeded(*seed)) {
+    return std::nullopt;
+  }
+  // The seed may be the cause of the crashes.
+  if (!has_crashed_twice) etcd_->SeedWatch(seed);
+  if ((*saved)->identity.settings != identity_.settings) {
+    return discard_tables(MakeFailedPrecondition("listen, workers, prefix or ports has changed"));
   }
   if (has_crashed_twice) {
     RETURN_IF_ERROR(WaitUntilUnneeded(**saved));
     return std::nullopt;
   }
-  const auto state = etcd_->WaitForWatch(/*revision=*/0, kResumptionStoreTimeout);
-  return (*saved)->IsNeeded(*state.value_or((*saved)->cluster_state)) ? saved : std::nullopt;
+  // The watch of a large cluster needs more time than the listing of the slices and the map.
+  const Time deadline = os::ReadClock() + kResumptionStoreTimeout;
+  const store::ClusterStatePointer listed =
+      etcd_->ReadState(kResumptionStoreTimeout).value_or(seed);
+  const store::ClusterStatePointer state =
+      etcd_->WaitForWatch(/*revision=*/0, deadline - os::ReadClock()).value_or(listed);
+  absl::Status seed_status = state->seed_status;
+  seed_status.Update(store::CheckSeed(*state, *seed));
+  if (!seed_status.ok()) return discard_tables(seed_status);
+  return (*saved)->IsNeeded(*state) ? saved : std::nullopt;
+}
+
+void ShardServer::AbandonTables(const absl::Status& cause) {
+  const std::lock_guard lock(saver_mutex_);
+  if (saver_ == nullptr) return;
+  std::exchange(saver_, nullptr)->MarkObsolete(std::string(cause.message()));
+  is_replaced_ = true;
+  ReportFatalError(MakeFailedPrecondition("the next process must start without the tables: {}",
+                                          std::string(cause.message())));
 }
 
 // Meanwhile the other shards see a paused one, so none concludes that both replicas are lost.
@@ -268,21 +298,33 @@ store::ClusterStatePointer ShardServer::ResumeIncarnation(const shard::SavedShar
   resumption_time_ = os::ReadClock();
   identity_.incarnation = saved.identity.incarnation;
   identity_.restart_count = saved.identity.restart_count + 1;
-  return RegisterResumption(kResumptionStoreTimeout)
-      .value_or(etcd_->WaitForWatch(/*revision=*/0, 0s).value_or(saved.cluster_state));
+  RegisterResumption(kResumptionStoreTimeout).IgnoreError();  // MaintainSavedTables() repeats it.
+  const auto state = etcd_->WaitForWatch(/*revision=*/0, 0s);
+  return state.ok() && (*state)->seed_status.ok() ? *state : saved.cluster_state;
 }
 
-absl::StatusOr<store::ClusterStatePointer> ShardServer::RegisterResumption(Duration timeout) {
-  RETURN_IF_ERROR(etcd_->WaitForWatch(/*revision=*/0, 0s).status());
+absl::StatusOr<store::ClusterStatePointer> ShardServer::ApplyRegistration(
+    const etcd::Client::Planner& planner, Duration timeout) {
+  // Unlike a listing, the watch also has the records that etcd has lost.
+  const auto plan = [&](const store::ClusterState&) -> absl::StatusOr<store::Transaction> {
+    ASSIGN_OR_RETURN(const auto watched, etcd_->WaitForWatch(/*revision=*/0, 0s));
+    return planner(*watched);
+  };
+  ASSIGN_OR_RETURN(const auto registered, etcd_->ApplyChange(plan, timeout));
+  is_registered_ = true;
+  return etcd_->WaitForWatch(registered->revision, timeout);
+}
+
+absl::Status ShardServer::RegisterResumption(Duration timeout) {
+  ASSIGN_OR_RETURN(const auto watched, etcd_->WaitForWatch(/*revision=*/0, 0s));
+  RETURN_IF_ERROR(watched->seed_status);
   store::ShardRegistration registration = MakeRegistration(GetConfig());
   registration.incarnation = identity_.incarnation;
   const auto plan_resumption = [&](const store::ClusterState& state) {
     prefix_history_->CompleteRegistration(state, registration);
     return store::PlanResumption(state, registration);
   };
-  ASSIGN_OR_RETURN(const auto registered, etcd_->ApplyChange(plan_resumption, timeout));
-  is_registered_ = true;
-  return etcd_->WaitForWatch(registered->revision, timeout);
+  return ApplyRegistration(plan_resumption, timeout).status();
 }
 
 absl::Status ShardServer::StartCores(const store::ClusterStatePointer& state,
@@ -337,7 +379,7 @@ absl::Status ShardServer::SaveAppliedRecords() {
 
 void ShardServer::SaveClusterState() {
   const std::lock_guard lock(saver_mutex_);
-  saver_->SaveClusterState(watched_state_, applied_state_);
+  if (saver_ != nullptr) saver_->SaveClusterState(watched_state_, applied_state_);
 }
 
 void ShardServer::MaintainSavedTables() {
@@ -359,7 +401,6 @@ void ShardServer::MaintainSavedTables() {
 
 absl::StatusOr<store::ClusterStatePointer> ShardServer::RegisterIncarnation() {
   table_directory_->ForgetCrashes();
-  is_registered_ = true;
   store::ShardRegistration registration = MakeRegistration(GetConfig());
   const auto plan_registration = [&](const store::ClusterState& state) {
     prefix_history_->CompleteRegistration(state, registration);
@@ -368,8 +409,7 @@ absl::StatusOr<store::ClusterStatePointer> ShardServer::RegisterIncarnation() {
   const auto attempt_registration = [&]() -> absl::StatusOr<store::ClusterStatePointer> {
     // The first listing can take seconds, and peers expect a registered shard to answer.
     RETURN_IF_ERROR(etcd_->WaitForWatch(/*revision=*/0, kStoreTimeout).status());
-    ASSIGN_OR_RETURN(const auto registered, etcd_->ApplyChange(plan_registration, kStoreTimeout));
-    return etcd_->WaitForWatch(registered->revision, kStoreTimeout);
+    return ApplyRegistration(plan_registration, kStoreTimeout);
   };
   while (true) {
     absl::StatusOr<store::ClusterStatePointer> state = attempt_registration();
@@ -440,7 +480,7 @@ bool ShardServer::IsReplaced(const store::ClusterState& state) const {
 
 void ShardServer::RunMaintenance() {
   // The exit code must be 0. A service manager's restart would depose the replacement.
-  if (IsReplaced(*watched_state_.load()) && !std::exchange(is_replaced_, true)) {
+  if (IsReplaced(*watched_state_.load()) && !is_replaced_.exchange(true)) {
     GetEventSink().ReportEvent(
         {Event::Severity::kError, "process_replaced",
          fmt::format("a newer process has registered as {}, so this one exits",

@@ -65,7 +65,12 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   absl::Status WaitUntilUnneeded(const shard::SavedShard& saved);
   // Returns the state of etcd, or the saved one if etcd does not answer.
   store::ClusterStatePointer ResumeIncarnation(const shard::SavedShard& saved);
-  absl::StatusOr<store::ClusterStatePointer> RegisterResumption(Duration timeout);
+  absl::Status RegisterResumption(Duration timeout);
+  // Returns the watch's state with the registration that `planner` has written.
+  absl::StatusOr<store::ClusterStatePointer> ApplyRegistration(const etcd::Client::Planner& planner,
+                                                               Duration timeout);
+  // Ends a process whose saved records contradict etcd's, and makes the next one start empty.
+  void AbandonTables(const absl::Status& cause);
   // Replaces the previous process's tables and XDP program. `saved` may be null.
   absl::Status StartCores(const store::ClusterStatePointer& state, const shard::SavedShard* saved);
   absl::StatusOr<std::unique_ptr<shard::ShardWorker>> CreateCore(int index);
@@ -98,7 +103,8 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   std::unique_ptr<TableDirectory> table_directory_;
   std::unique_ptr<ShardFastPath> fast_path_;
   std::mutex saver_mutex_;
-  shard::ShardSaver* saver_ = nullptr;  // Never deleted, which would free what it has saved.
+  // Never deleted, which would free what it has saved. Null after AbandonTables().
+  shard::ShardSaver* saver_ = nullptr;
   std::atomic<store::ClusterStatePointer> applied_state_;  // Of worker 0, whose thread sets it.
   std::atomic<bool> is_applied_state_requested_ = false;
   std::optional<RouteWatchdog> watchdog_;          // Only on the BGP fabric.
@@ -106,9 +112,10 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   std::optional<PrefixHistory> prefix_history_;
   store::ClusterStatePointer recorded_state_;  // The last that `prefix_history_` has seen.
   absl::Status recording_status_;
+  std::atomic<bool> is_replaced_ = false;  // The shutdown then evacuates nothing.
   std::deque<StoreBridge> bridges_;
   std::atomic<store::ClusterStatePointer> watched_state_;
-  std::unique_ptr<etcd::Client> etcd_;       // After the two members that its callbacks use.
+  std::unique_ptr<etcd::Client> etcd_;       // After the members that its callbacks use.
   std::atomic<int> pending_poll_count_ = 0;  // These two are for PollMeasurementRequests().
   std::atomic<bool> is_measurement_requested_ = false;
   std::jthread uplink_prober_;
@@ -118,7 +125,6 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   Time resumption_time_ = kNever;  // Until the process has run for long enough with its tables.
   bool is_registered_ = false;
   bool has_xdp_sockets_ = true;
-  bool is_replaced_ = false;
   std::string adapted_timing_;
   absl::Status evacuation_status_ = absl::UnavailableError("not requested");
   std::optional<Duration> route_withdrawal_time_;  // From the start of the shutdown.

@@ -6,6 +6,8 @@
 #include "base/status.h"
 #include "shard/saved_shard.pb.h"
 #include "store/cluster_state_builder.h"
+#include "store/queries.h"
+#include "store/seed.h"
 
 namespace shardnat::shard {
 namespace {
@@ -59,10 +61,16 @@ absl::StatusOr<store::ClusterStatePointer> ReadClusterState(const nat::SavedBloc
   if (!message.ParseFromString(bytes)) {
     return MakeError(absl::StatusCode::kDataLoss, "the saved records of etcd are malformed");
   }
+  if (!message.obsolescence_reason().empty()) {
+    return absl::FailedPreconditionError(message.obsolescence_reason());
+  }
   std::vector<store::KeyValue> entries;
   for (const auto& entry : message.entries())
     entries.push_back({entry.key(), entry.value(), entry.revision()});
-  return store::ClusterStateBuilder().ApplyListing(message.revision(), entries);
+  store::ClusterState state =
+      *store::ClusterStateBuilder().ApplyListing(message.revision(), entries);
+  state.is_seed = true;
+  return std::make_shared<const store::ClusterState>(std::move(state));
 }
 
 absl::StatusOr<std::vector<SavedHostedSlice>> ReadWorker(std::span<const nat::Block> blocks,
@@ -79,9 +87,8 @@ absl::StatusOr<std::vector<SavedHostedSlice>> ReadWorker(std::span<const nat::Bl
   return slices;
 }
 
-// Returns whether `source` had such a record.
 template <typename Record>
-bool AddNewerRecords(const store::RecordTable<Record>& source, store::RecordTable<Record>& table) {
+void AddNewerRecords(const store::RecordTable<Record>& source, store::RecordTable<Record>& table) {
   std::vector<Record> records;
   source.VisitChangesSince(table, [&](const Record* known, const Record* record) {
     if (record != nullptr && (known == nullptr || known->generation < record->generation)) {
@@ -89,7 +96,34 @@ bool AddNewerRecords(const store::RecordTable<Record>& source, store::RecordTabl
     }
   });
   table.Put(records);
-  return !records.empty();
+}
+
+// Encodes the records in which `state` differs from `previous`.
+std::string EncodeChanges(const store::ClusterState& previous, const store::ClusterState& state) {
+  proto::SavedClusterState message;
+  if (state.revision != previous.revision) message.set_revision(state.revision);
+  const auto add_record = [&](const auto& record, store::Revision revision) {
+    store::Transaction::Write write = store::EncodeRecord(record);
+    proto::SavedClusterState::Entry& entry = *message.add_entries();
+    entry.set_key(std::move(write.key));
+    entry.set_value(std::move(write.value));
+    entry.set_revision(std::max<store::Revision>(revision, 1));  // 0 would mean a missing key.
+  };
+  VisitTablePairs(previous, state, [&](const auto& previous_table, const auto& table) {
+    table.VisitChangesSince(previous_table, [&](const auto* /*previous*/, const auto* record) {
+      if (record != nullptr) add_record(*record, record->revision);
+    });
+  });
+  if (state.map && state.map != previous.map) add_record(*state.map, state.map_revision);
+  return message.SerializeAsString();
+}
+
+std::vector<Bytes> SplitIntoRecords(Bytes bytes) {
+  std::vector<Bytes> records;
+  for (; !bytes.empty(); bytes = bytes.subspan(records.back().size())) {
+    records.push_back(bytes.first(std::min(bytes.size(), nat::RecordLog::kMaxRecordSize)));
+  }
+  return records;
 }
 
 }  // namespace
@@ -120,14 +154,29 @@ bool SavedShard::IsNeeded(const store::ClusterState& state) const {
   const store::ReplicaId self{identity.settings.shard, identity.incarnation};
   const store::ShardRegistration* registration = state.registrations.Find(self.shard);
   if (registration != nullptr && registration->incarnation > self.incarnation) return false;
+  // The table's record would replace one under which others may have admitted flows since a
+  // restore.
+  const auto is_superseded = [&](const SavedHostedSlice& slice) {
+    const store::SliceRecord& record = slice.resumption.saved.record;
+    const store::SliceRecord* stored = state.slices.Find(record.id);
+    return stored != nullptr && store::IsNewer(record, *stored) &&
+           WasWrittenAfterSeed(*stored, *cluster_state) && !MayHaveLostFlows(state, *stored);
+  };
   const auto is_needed = [&](const SavedHostedSlice& slice) {
     const store::SliceRecord* record = &slice.resumption.saved.record;
     const store::SliceRecord* stored = state.slices.Find(record->id);
     if (stored != nullptr && store::MayDescendFrom(*stored, *record)) record = stored;
     return slice.table && !record->removed && (record->owner == self || record->buddy == self);
   };
-  return std::ranges::any_of(
-      slices, [&](const auto& list) { return std::ranges::any_of(list, is_needed); });
+  bool has_needed_table = false;
+  for (const std::vector<SavedHostedSlice>& worker_slices : slices) {
+    for (const SavedHostedSlice& slice : worker_slices) {
+      if (!is_needed(slice)) continue;
+      if (is_superseded(slice)) return false;
+      has_needed_table = true;
+    }
+  }
+  return has_needed_table;
 }
 
 ShardSaver::ShardSaver(const fastpath::TableSet& tables, const TableIdentity& identity)
@@ -142,41 +191,24 @@ void ShardSaver::SaveClusterState(const store::ClusterStatePointer& stored,
   const bool has_stored_changed = std::exchange(last_stored_, stored) != stored;
   if (std::exchange(last_applied_, applied) == applied && !has_stored_changed) return;
   store::ClusterState state = *stored;
-  const bool has_newer_tenant = AddNewerRecords(applied->tenants, state.tenants);
-  const bool has_newer_rule = AddNewerRecords(applied->rules, state.rules);
-  if (has_stored_changed || has_newer_tenant || has_newer_rule) WriteClusterState(state);
+  AddNewerRecords(applied->tenants, state.tenants);
+  AddNewerRecords(applied->rules, state.rules);
+  if (log_.IsRewriteDue() || saved_state_.revision == 0) {
+    const std::string encoded = EncodeChanges({}, state);
+    log_.StartRewrite();
+    for (const Bytes bytes : SplitIntoRecords(AsBytes(encoded)))
+      log_.AppendToRewrite(Time(), bytes);
+    log_.FinishRewrite();
+  } else {
+    log_.AppendRecords(Time(), SplitIntoRecords(AsBytes(EncodeChanges(saved_state_, state))));
+  }
+  saved_state_ = std::move(state);
 }
 
-void ShardSaver::WriteClusterState(const store::ClusterState& state) {
+void ShardSaver::MarkObsolete(std::string_view reason) {
   proto::SavedClusterState message;
-  message.set_revision(state.revision);
-  const auto add_record = [&](const auto& record, store::Revision revision) {
-    store::Transaction::Write write = store::EncodeRecord(record);
-    proto::SavedClusterState::Entry& entry = *message.add_entries();
-    entry.set_key(std::move(write.key));
-    entry.set_value(std::move(write.value));
-    entry.set_revision(std::max<store::Revision>(revision, 1));  // 0 would mean a missing key.
-  };
-  const auto add_table = [&](const auto& table) {
-    for (const auto& [id, record] : table) add_record(record, record.revision);
-  };
-  add_table(state.registrations);
-  add_table(state.intents);
-  add_table(state.slices);
-  add_table(state.tenants);
-  add_table(state.address_pools);
-  add_table(state.addresses);
-  add_table(state.vms);
-  add_table(state.rules);
-  if (state.map) add_record(*state.map, state.map_revision);
-  const std::string encoded = message.SerializeAsString();
-  log_.StartRewrite();
-  for (Bytes rest = AsBytes(encoded); !rest.empty();) {
-    const size_t size = std::min(rest.size(), nat::RecordLog::kMaxRecordSize);
-    log_.AppendToRewrite(Time(), rest.first(size));
-    rest = rest.subspan(size);
-  }
-  log_.FinishRewrite();
+  message.set_obsolescence_reason(std::string(reason));
+  log_.AppendRecords(Time(), SplitIntoRecords(AsBytes(message.SerializeAsString())));
 }
 
 }  // namespace shardnat::shard

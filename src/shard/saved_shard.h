@@ -50,7 +50,8 @@ struct SavedShard {
   bool IsNeeded(const store::ClusterState& state) const;
 
   TableIdentity identity;
-  store::ClusterStatePointer cluster_state;  // It lets the process start without the store.
+  // It lets the process start without the store, and is the seed of its watch.
+  store::ClusterStatePointer cluster_state;
   std::vector<std::vector<SavedHostedSlice>> slices;  // By worker.
 };
 
@@ -60,16 +61,17 @@ class ShardSaver {
   ShardSaver(const fastpath::TableSet& tables, const TableIdentity& identity);
 
   // Saves `stored`, with the newer tenants and rules that peers have supplied to the `applied`
-  // state of a worker. Unless both are those of the last call, it takes a few milliseconds for each
-  // 10,000 VMs.
+  // state of a worker. It appends the changed records, and rewrites all once the copy has grown by
+  // half.
   void SaveClusterState(const store::ClusterStatePointer& stored,
                         const store::ClusterStatePointer& applied);
+  // SavedShard::Read() then fails with `reason`. SaveClusterState() must not follow.
+  void MarkObsolete(std::string_view reason);
 
  private:
-  void WriteClusterState(const store::ClusterState& state);
-
   store::ClusterStatePointer last_stored_;
   store::ClusterStatePointer last_applied_;
+  store::ClusterState saved_state_;
   nat::BlockPool blocks_;
   nat::TableStorage storage_;
   nat::RecordLog log_{storage_};

@@ -212,6 +212,7 @@ SliceStatus Slice::GetStatus() const {
           .added_prefixes = GetAddedPrefixes(),
           .referral_count = table_->referrals().GetCount(),
           .closed_duration = std::max(closure_end_time, last_poll_time_) - last_poll_time_,
+          .version_floor = table_->GetVersionFloor(),
           .refusals = context_.refusals.GetTotals(),
           .drops = context_.drops,
           .outbound_fragment_drops = context_.outbound_reassembler.GetDropCounters(),

@@ -23,8 +23,9 @@ struct SliceStatus {
   nat::PortUsage ports;
   double port_utilization = 0;  // Of a dedicated group, that of its fullest tenant.
   std::vector<Ipv4Prefix> added_prefixes;
-  size_t referral_count = 0;   // The slice's flows whose sessions are on other slices.
-  Duration closed_duration{};  // How long the owner will still create no session, after a reset.
+  size_t referral_count = 0;     // The slice's flows whose sessions are on other slices.
+  Duration closed_duration{};    // How long the owner will still create no session, after a reset.
+  MapVersion version_floor = 0;  // With an older map, the slice refuses new flows.
   // Not CounterMaps, because the worker builds this while packets wait.
   Counters<Refusal> refusals;
   Counters<Drop> drops;

@@ -48,7 +48,7 @@ void UpdateIntent(const ClusterState& state, ShardId shard, Transaction& transac
   ShardIntent intent = current == nullptr ? ShardIntent{.id = shard} : *current;
   modify(intent);
   if (current != nullptr && intent == *current) return;
-  ++intent.generation;
+  intent.generation = std::max(intent.generation + 1, state.read_time_ms);
   AddCompareAndSwap(transaction, intent, intent.revision);
 }
 
@@ -110,7 +110,8 @@ class MapChange {
       transaction.conditions.push_back({std::string(kMapKey), state_.map_revision});
       return absl::OkStatus();
     }
-    ASSIGN_OR_RETURN(const auto map, placement::CreateNextMap(*state_.map, entries_));
+    ASSIGN_OR_RETURN(const auto map,
+                     placement::CreateNextMap(*state_.map, entries_, state_.read_time_ms));
     AddCompareAndSwap(transaction, *map, state_.map_revision);
     return absl::OkStatus();
   }
@@ -433,7 +434,7 @@ Transaction PlanTenantSettings(const ClusterState& state, TenantId tenant,
   TenantRecord record = current == nullptr ? TenantRecord{.id = tenant} : *current;
   Transaction transaction;
   if (record.settings == settings) return transaction;
-  ++record.generation;
+  record.generation = std::max(record.generation + 1, state.read_time_ms);
   record.settings = settings;
   AddCompareAndSwap(transaction, record, record.revision);
   return transaction;

@@ -297,7 +297,8 @@ absl::StatusOr<Transaction> PlanAddressActivation(const ClusterState& state, Ipv
   for (const auto& [id, entry] : entries) slices.push_back(entry);
   Transaction transaction;
   if (slices == state.map->contents().slices) return transaction;
-  ASSIGN_OR_RETURN(const auto map, placement::CreateNextMap(*state.map, std::move(slices)));
+  ASSIGN_OR_RETURN(const auto map,
+                   placement::CreateNextMap(*state.map, std::move(slices), state.read_time_ms));
   AddCompareAndSwap(transaction, *map, state.map_revision);
   return transaction;
 }
@@ -336,7 +337,15 @@ absl::StatusOr<Transaction> PlanAddressAssignment(const ClusterState& state, Ten
   ASSIGN_OR_RETURN(const SliceRecord* slice, FindAddress(state, address));
   AddressRecord record = GetAddressRecord(state, address);
   const bool is_own = record.GetTenant() == tenant;
-  if (is_own && record.IsAllocated()) return Transaction();
+  if (is_own && record.IsAllocated()) {
+    // Another allocation after a restore of the store has written the tenant's record without it.
+    const TenantRecord* current = state.tenants.Find(tenant);
+    const bool is_usable =
+        current != nullptr &&
+        std::ranges::count(current->addresses.usable, address, &DedicatedAddress::address) > 0;
+    if (is_usable || record.is_drained) return Transaction();
+    return PlanTenantChange(state, tenant, {record}, now_us);
+  }
   const AddressState address_state = GetAddressState(state, *slice, record);
   if (!is_own && address_state != AddressState::kFree) {
     return MakeFailedPrecondition(

@@ -4,6 +4,7 @@
 
 #include "base/number.h"
 #include "store/keys.h"
+#include "store/seed.h"
 
 namespace shardnat::store {
 namespace {
@@ -32,6 +33,18 @@ ShardRegistration SelectNewest(const ShardRegistration& stored, const ShardRegis
 // The replicas may never have heard of `known`, and have committed sessions under `stored`.
 SliceRecord SelectNewest(const SliceRecord& stored, const SliceRecord& known) {
   return MayDescendFrom(known, stored) ? known : stored;
+}
+
+// A change of the settings after a restore must not undo an allocation that the store has lost.
+TenantRecord SelectNewest(const TenantRecord& stored, const TenantRecord& known) {
+  const bool is_stored_newer = stored.generation >= known.generation;
+  TenantRecord newest = is_stored_newer ? stored : known;
+  const TenantAddresses& other_addresses = (is_stored_newer ? known : stored).addresses;
+  if (other_addresses.generation > newest.addresses.generation) {
+    newest.addresses = other_addresses;
+    ++newest.generation;
+  }
+  return newest;
 }
 
 VmPage SelectNewest(const VmPage& stored, const VmPage& known) {
@@ -74,6 +87,10 @@ ClusterStatePointer ClusterStateBuilder::ApplyChanges(Revision revision,
                                                       std::span<const KeyValue> entries) {
   state_.revision = revision;
   MergeEntries(entries);
+  if (const ClusterStatePointer seed = std::exchange(seed_, nullptr)) {
+    state_.seed_status = CheckSeed(state_, *seed);
+    if (state_.seed_status.ok()) MergeSeed(*seed);
+  }
   auto snapshot = std::make_shared<ClusterState>(state_);
   for (const auto& [key, repair] : repairs_) snapshot->repairs.push_back(repair);
   for (const auto& [key, error] : decode_errors_) snapshot->decode_errors.push_back(error);
@@ -146,6 +163,7 @@ void ClusterStateBuilder::ScheduleRepair(const Record& record, const KeyValue& e
   auto repair = std::make_shared<Transaction>();
   AddCompareAndSwap(*repair, record, entry.revision);
   repairs_[entry.key] = std::move(repair);
+  known_keys_.insert(entry.key);
 }
 
 void ClusterStateBuilder::MergeMap(const KeyValue& entry) {
@@ -156,6 +174,59 @@ void ClusterStateBuilder::MergeMap(const KeyValue& entry) {
   } else {
     ScheduleRepair(*stored_map_, entry);
   }
+}
+
+void ClusterStateBuilder::MergeSeed(ClusterState seed) {
+  // Replicas that have started after a restore know only the restored record, and have built on it.
+  std::vector<SliceRecord> later_slices;
+  for (const auto& [id, stored] : state_.slices) {
+    const SliceRecord* known = seed.slices.Find(id);
+    if (known != nullptr && !known->removed && WasWrittenAfterSeed(stored, seed)) {
+      later_slices.push_back(stored);
+    }
+  }
+  seed.slices.Put(std::move(later_slices));
+  VisitTablePairs(seed, state_,
+                  [this](const auto& known, auto& table) { MergeSeedRecords(known, table); });
+  // Release 0.7.0 has saved none.
+  if (seed.reservations.size() == 0)
+    MergeSeedRecords(DeriveLostReservations(), state_.reservations);
+  if (GetVersion(seed.map) > GetVersion(stored_map_)) {
+    stored_map_ = seed.map;
+    ScheduleRepair(*stored_map_, {.key = std::string(kMapKey), .revision = state_.map_revision});
+  }
+  ApplyReleases();
+}
+
+template <typename Record>
+void ClusterStateBuilder::MergeSeedRecords(const RecordTable<Record>& seed,
+                                           RecordTable<Record>& table) {
+  std::vector<Record> records;
+  for (const auto& [id, known] : seed) {
+    const Record* stored = table.Find(id);
+    Record newest = stored != nullptr ? SelectNewest(*stored, known) : known;
+    newest.revision = stored != nullptr ? stored->revision : 0;
+    if (stored != nullptr && newest == *stored) continue;
+    ScheduleRepair(newest, {.key = EncodeRecord(newest).key, .revision = newest.revision});
+    records.push_back(std::move(newest));
+  }
+  table.Put(std::move(records));
+}
+
+ReservationTable ClusterStateBuilder::DeriveLostReservations() const {
+  std::vector<VmRecord> records;
+  for (const auto& [id, page] : state_.vms) {
+    if (!repairs_.contains(GetVmPageKey(id))) continue;
+    std::ranges::copy_if(*page.records, std::back_inserter(records),
+                         [](const VmRecord& record) { return !record.is_detached; });
+  }
+  std::vector<ReservationPage> pages;
+  for (const auto& [key, value] : PlanReservations(state_.reservations, records).writes) {
+    pages.push_back(DecodeReservationPage({key, value}).value());
+  }
+  ReservationTable table;
+  table.Put(std::move(pages));
+  return table;
 }
 
 void ClusterStateBuilder::ApplyReleases() {

@@ -11,6 +11,14 @@ namespace shardnat::store {
 // Turns one process's reads and watch events into immutable ClusterState snapshots.
 class ClusterStateBuilder {
  public:
+  ClusterStateBuilder() = default;
+  // See ClusterState::read_time_ms.
+  explicit ClusterStateBuilder(uint64_t read_time_ms) { state_.read_time_ms = read_time_ms; }
+
+  // The next state that the builder returns also has the records of `seed` that the store has
+  // lost, and their repairs, unless CheckSeed() fails.
+  void SetSeed(ClusterStatePointer seed) { seed_ = std::move(seed); }
+
   // Takes all keys of the store at `revision`: at the start, and whenever the watch was
   // interrupted.
   ClusterStatePointer ApplyListing(Revision revision, std::span<const KeyValue> entries);
@@ -42,9 +50,15 @@ class ClusterStateBuilder {
   template <typename Record>
   void ScheduleRepair(const Record& record, const KeyValue& entry);
   void MergeMap(const KeyValue& entry);
+  void MergeSeed(ClusterState seed);
+  template <typename Record>
+  void MergeSeedRecords(const RecordTable<Record>& seed, RecordTable<Record>& table);
+  // Returns the reservations of the VMs whose pages have a repair.
+  ReservationTable DeriveLostReservations() const;
   void ApplyReleases();
 
   ClusterState state_;
+  ClusterStatePointer seed_;
   placement::MapPointer stored_map_;
   // All by key.
   std::set<std::string> known_keys_;

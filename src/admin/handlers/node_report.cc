@@ -132,6 +132,7 @@ json BuildSliceReport(const shard::HostedSliceStatus& hosted) {
           {"referral_count", hosted.slice.referral_count},
           {"closed_seconds",
            std::chrono::ceil<std::chrono::seconds>(hosted.slice.closed_duration).count()},
+          {"min_map_version", hosted.slice.version_floor},
           {"port_utilization", hosted.slice.port_utilization},
           {"ports",
            {{"total", ports.total_count},

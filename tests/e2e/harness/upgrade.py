@@ -33,14 +33,14 @@ def get_table_directory(cluster: Cluster, shard: str) -> Path:
 
 
 def stop_nodes_together(cluster: Cluster, names: Sequence[str],
-                        signal_number: int = signal.SIGTERM) -> None:
-    """Also deletes the shards' pinned tables, as a reboot would."""
+                        signal_number: int = signal.SIGTERM, keeps_tables: bool = False) -> None:
+    """Unless `keeps_tables` is set, also deletes the shards' pinned tables, as a reboot would."""
     for pid in [cluster.describe_node(name)["pid"] for name in names]:
         os.kill(pid, signal_number)
     wait_until(lambda: set(names).isdisjoint(list_running_nodes(cluster)), f"{names} have exited",
                timeout_s=90)
     for name in names:
-        if name.startswith("shard"):
+        if name.startswith("shard") and not keeps_tables:
             shutil.rmtree(get_table_directory(cluster, name), ignore_errors=True)
 
 

@@ -1,0 +1,43 @@
+# A restarted shard forgot what etcd had lost
+
+**Found by** a model tester of the operator's procedures, and by a model's review of the code.
+
+**Symptoms.** A shard that had restarted during an outage of etcd aborted when an empty etcd started. If all had, the map, caps, rules and
+allocations were gone. After the documented restore of a backup, stopped shards refused every new flow. `status --check` passed after both.
+
+**Cause.** The workers started with the pinned copy of the records, but the watch started empty. So the next state lacked keys, nothing was
+written back, and the next save overwrote the copy. The copy also omitted hosts, tokens, reservations and releases. No test saw it: the
+simulator kept the watch across a restart, and the restore tests deleted the pinned tables.
+
+**Fix.** The pinned copy has every table, and is the *seed* of the watch. After the first listing the builder merges it with the rules that
+a running shard applies. Registrations are planned on that merged state, or an evacuation in the seed would outlast the resumption.
+`status` reports `map_missing` for a slice that waits for a map that nobody has.
+
+A seed can be days old, so it must lose against anything that was written after a restore:
+
+| Record | Rule |
+|---|---|
+| Tenants, rules, intents | Their generation is now at least the time in milliseconds, as that of tokens and addresses already was. Microseconds would overflow the sum that peers compare. |
+| A slice | A stored record that names an incarnation which the seed has never seen wins. If that slice is open, tables that would replace it are not used. |
+| The map, slice ids, added prefixes, allocations | They refer to each other, so no merge of two branches is consistent. The shard discards the seed and the tables. A map lists the creation times of its last 1,024 versions, which shows a branch. |
+
+A process that has resumed without etcd learns of such a conflict later. It marks its tables as obsolete and exits with an error, and the next one starts empty.
+
+**Rejected.**
+
+- Telling a later write by its revision. The point at which the histories part is not known.
+- "The store has something newer and lacks something older" as the test for a branch. That is also true in the middle of another shard's repair.
+- A hash of each map's contents as its identity. A drain that is repeated after the restore then looks like the lost one, and a lost undrain overwrites it.
+- The same test for shards that kept running. One `shard add` just after a restore would make all current shards discard their tables.
+
+**What failed.** At first the replicas of a resumed process wrote their slice records into the new cluster before the listing had finished. They now wait for it.
+
+**The cost of saving.** Each write to etcd made every shard encode all records again, 71 ms with 600,000 past detaches. The saver now appends
+the changed records, and rewrites the copy when it has grown by half. Concatenated protobuf messages parse as one, so the format is unchanged.
+A copy of 0.7.0 has no reservations, so they are derived from the VM records that need a repair.
+
+**Cost.** The copy is up to twice as large. A start reads the slices and the map once more. Wiping etcd no longer makes a new cluster, unless the pinned tables go too.
+
+**What stays.** If no shard and no API instance survives, a backup has the old tokens and rules. A branch between maps that 0.7.0 wrote shows only in the slice ids.
+
+**Tests.** `test_saved_records.py`, `SeedTest`, `RestartAndStoreLossTest`.
