@@ -6,11 +6,13 @@
 #include "base/status.h"
 #include "operations/address_list.h"
 #include "operations/shard_actions.h"
+#include "os/clock.h"
 #include "os/polling.h"
 #include "packet/special_address.h"
 #include "store/address_actions.h"
 #include "store/address_queries.h"
 #include "store/keys.h"
+#include "store/queries.h"
 
 namespace shardnat::operations {
 namespace {
@@ -21,6 +23,8 @@ using store::ClusterState;
 constexpr Duration kCommitPollInterval = 10ms;
 constexpr Duration kEmptyPollInterval = 200ms;
 constexpr Duration kAnnouncementTimeout = 60s;
+constexpr Duration kGroupPollInterval = 25ms;
+constexpr Duration kFirstOwnerTimeout = 2s;  // A healthy owner needs a few milliseconds.
 // Nodes pass their routes to the kernel a few times a second.
 constexpr Duration kRouteExportDelay = 250ms;
 
@@ -93,6 +97,83 @@ absl::Status WaitForRoutes(OperatorClient& client, std::span<const store::Addres
   return absl::OkStatus();
 }
 
+// The shards that can start a group. A shard without etcd would not learn of it.
+std::vector<ShardId> ListOwnerCandidates(const ClusterStatus& status) {
+  std::vector<ShardId> shards;
+  for (const ShardStatus& shard : status.shards) {
+    if (shard.state == ShardState::kActive && !shard.is_evacuating &&
+        shard.node.GetField("etcd_reachable", true)) {
+      shards.push_back(shard.id);
+    }
+  }
+  return shards;
+}
+
+// A map with the group is lost only with a restore of etcd and the tables of every shard, after
+// which every slice is closed until its lost flows have ended.
+bool MayHaveBeenInMap(const store::SliceRecord& group, const ClusterStatus& status,
+                      const store::SeenSlices& seen_slices) {
+  const auto is_open = [](const SliceStatus& slice) {
+    return slice.is_in_map && slice.is_protected && slice.closed_seconds == 0;
+  };
+  return seen_slices.contains({group.prefix, group.id}) ||
+         std::ranges::none_of(status.slices, is_open);
+}
+
+// Waits until each group of `blocks` has a buddy, and replaces an owner that does not recruit one.
+absl::Status StartGroups(OperatorClient& client, std::span<const store::AddressBlock> blocks,
+                         const store::SeenSlices& seen_slices) {
+  Duration owner_timeout = kFirstOwnerTimeout;
+  Time deadline = os::ReadClock() + owner_timeout;
+  const auto list_groups = [&](const ClusterState& state) {
+    std::map<SliceId, store::SliceRecord> groups;
+    for (const store::AddressBlock& block : blocks) {
+      const store::SliceRecord* group = state.slices.Find(block.group);
+      if (group != nullptr && state.map && state.map->FindSlice(group->id) == nullptr) {
+        groups[group->id] = *group;
+      }
+    }
+    return groups;
+  };
+  store::ClusterStatePointer state;
+  RETURN_IF_ERROR(os::RetryWhileUnavailable(kAnnouncementTimeout, kGroupPollInterval, [&] {
+    ASSIGN_OR_RETURN(state, client.ReadState(kStatusTimeout));
+    auto groups = list_groups(*state);
+    std::erase_if(groups, [](const auto& entry) { return entry.second.buddy.has_value(); });
+    if (groups.empty()) return absl::OkStatus();
+    if (os::ReadClock() >= deadline) {
+      const ClusterStatus status = client.GetStatus();
+      const std::vector<ShardId> shards = ListOwnerCandidates(status);
+      for (size_t index = 0; index < groups.size() && !shards.empty(); ++index) {
+        const store::SliceRecord& group = std::next(groups.begin(), index)->second;
+        const auto next = std::ranges::upper_bound(shards, group.owner.shard);
+        const ShardId owner = next == shards.end() ? shards.front() : *next;
+        const auto plan = [&](const ClusterState& current) {
+          return PlanGroupReassignment(current, group, owner,
+                                       MayHaveBeenInMap(group, status, seen_slices));
+        };
+        RETURN_IF_ERROR(client.GetStore().ApplyChange(plan).status());
+      }
+      owner_timeout *= 2;
+      deadline = os::ReadClock() + owner_timeout;
+    }
+    return MakeError(absl::StatusCode::kUnavailable, "slice {} has no buddy",
+                     ToString(groups.begin()->second.prefix));
+  }));
+  // An owner that has restarted has reset its group, although that had no flow to lose.
+  for (const auto& [id, group] : list_groups(*state)) {
+    if (group.inherits_lost_flows || !MayHaveLostFlows(*state, group) ||
+        MayHaveBeenInMap(group, client.GetStatus(), seen_slices)) {
+      continue;
+    }
+    const auto plan = [id = id, epoch = group.initial_epoch](const ClusterState& current) {
+      return PlanSliceReopening(current, id, epoch);
+    };
+    RETURN_IF_ERROR(client.ApplyCheckedChange(plan).status());
+  }
+  return absl::OkStatus();
+}
+
 // The slices that have yet to commit a change.
 class PendingSlices {
  public:
@@ -113,7 +194,8 @@ class PendingSlices {
     }
     // A slice that is created later starts with the change.
     for (const auto& [id, slice] : state.slices) {
-      if (!slice.removed && (change.tenant || &slice == shared_slice)) prefixes_[id] = slice.prefix;
+      if (slice.removed || IsUnstartedGroup(state, slice)) continue;
+      if (change.tenant || &slice == shared_slice) prefixes_[id] = slice.prefix;
     }
   }
 
@@ -163,11 +245,8 @@ absl::Status AddAddresses(OperatorClient& client, Ipv4Prefix prefix, store::Slic
     return MakeInvalidArgument("{} is a special-purpose range that cannot be routed",
                                ToString(prefix));
   }
-  std::vector<ShardId> shards;
-  for (const ShardStatus& shard : client.GetStatus().shards) {
-    if (shard.state == ShardState::kActive && !shard.is_evacuating) shards.push_back(shard.id);
-  }
   const store::SeenSlices seen_slices = ListSlicesSeenByHosts(client);
+  const std::vector<ShardId> shards = ListOwnerCandidates(client.GetStatus());
   ASSIGN_OR_RETURN(const auto state, client.ApplyCheckedChange([&](const ClusterState& current) {
     return PlanAddressAddition(current, prefix, kind, shards, seen_slices);
   }));
@@ -178,6 +257,7 @@ absl::Status AddAddresses(OperatorClient& client, Ipv4Prefix prefix, store::Slic
     }
   }
   if (new_blocks.empty()) return absl::OkStatus();
+  RETURN_IF_ERROR(StartGroups(client, new_blocks, seen_slices));
   RETURN_IF_ERROR(WaitForRoutes(client, new_blocks));
   const auto plan = [&](const ClusterState& current) {
     return PlanAddressActivation(current, prefix);

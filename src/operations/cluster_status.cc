@@ -387,6 +387,10 @@ ClusterStatus BuildClusterStatus(const absl::StatusOr<store::ClusterStatePointer
     std::ranges::sort(*group, NodeNameOrder(), &NodeStatus::name);
   }
   AddGroupPrefixes(state, status);
+  if (state.ok() && (*state)->map && (*state)->map->version() == status.map_version) {
+    for (SliceStatus& slice : status.slices)
+      slice.is_in_map = (*state)->map->FindSlice(slice.id) != nullptr;
+  }
   MarkUnknownSliceCounts(status);
   status.problems = DetectProblems(status);
   status.is_healthy = status.CheckHealth().ok();

@@ -93,6 +93,7 @@ struct SliceStatus {
   uint32_t reset_count = 0;
   bool is_routed =
       false;  // The owner serves it and has an uplink, and a router forwards its prefix.
+  bool is_in_map = true;      // Also if etcd is silent or has no map.
   bool is_protected = false;  // Both replicas are alive and in sync.
   std::string problem;        // Why it is not routed or not protected.
   uint64_t session_count = 0;
@@ -105,6 +106,10 @@ struct SliceStatus {
     return kind == store::SliceKind::kNative && native_shard == shard;
   }
   bool IsDedicated() const { return kind == store::SliceKind::kDedicatedGroup; }
+  // See store::IsUnstartedGroup().
+  bool IsUnstartedGroup() const {
+    return kind != store::SliceKind::kNative && !buddy && !is_in_map;
+  }
   bool Contains(Ipv4Address address) const;
   // Otherwise `session_count` and `port_utilization` are 0, whatever the true values.
   bool AreCountsKnown() const { return !report.is_null(); }

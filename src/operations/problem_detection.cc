@@ -361,7 +361,9 @@ void DetectClosedSlices(const ClusterStatus& status, Problems& problems) {
   const size_t previous_count = problems.size();
   AddSliceProblem(
       status, kCritical, "dedicated_addresses_closed",
-      [](const SliceStatus& slice) { return slice.IsDedicated() && slice.closed_seconds > 0; },
+      [](const SliceStatus& slice) {
+        return slice.IsDedicated() && slice.is_in_map && slice.closed_seconds > 0;
+      },
       "sessions were lost in a reset, so tenants without an address in another group are refused",
       problems);
   if (problems.size() > previous_count) problems.back().makes_unhealthy = false;
@@ -484,11 +486,14 @@ void DetectMissingMap(const ClusterStatus& status, Problems& problems) {
 void DetectSliceProblems(const ClusterStatus& status, Problems& problems) {
   std::set<std::pair<bool, std::string>> causes;
   for (const SliceStatus& slice : status.slices) {
-    if (!slice.problem.empty()) causes.emplace(slice.is_routed, slice.problem);
+    if (!slice.problem.empty() && !slice.IsUnstartedGroup())
+      causes.emplace(slice.is_routed, slice.problem);
   }
   for (const auto& entry : causes) {
     const auto& [is_routed, cause] = entry;
-    const auto has_cause = [&](const SliceStatus& slice) { return slice.problem == entry.second; };
+    const auto has_cause = [&](const SliceStatus& slice) {
+      return slice.problem == entry.second && !slice.IsUnstartedGroup();
+    };
     if (cause == "routed_to_buddy") {
       AddSliceProblem(status, kWarning, "slice_relayed", has_cause,
                       "no router reaches the owner, so traffic depends on the buddy", problems);
@@ -503,6 +508,12 @@ void DetectSliceProblems(const ClusterStatus& status, Problems& problems) {
                                 ExplainSliceCause(cause)),
                     problems);
   }
+  AddSliceProblem(
+      status, kWarning, "address_add_incomplete",
+      [](const SliceStatus& slice) {
+        return slice.kind != store::SliceKind::kNative && !slice.is_in_map;
+      },
+      "not in use yet; unless `shardnat address add` is still running, repeat it", problems);
   DetectMissingMap(status, problems);
   DetectClosedSlices(status, problems);
   DetectUnreturnedLeases(status, problems);

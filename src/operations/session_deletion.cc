@@ -8,6 +8,7 @@
 #include "operations/sessions.h"
 #include "os/parallel.h"
 #include "os/polling.h"
+#include "store/queries.h"
 
 namespace shardnat::operations {
 namespace {
@@ -46,7 +47,7 @@ absl::StatusOr<SessionDeletion> DeleteSessions(OperatorClient& client,
     ASSIGN_OR_RETURN(const store::ClusterStatePointer state, client.ReadCheckedState());
     std::map<ShardId, std::vector<store::SliceRecord>> slices_by_owner;
     for (const auto& [id, slice] : state->slices) {
-      if (!slice.removed && !finished_slices.contains(id))
+      if (!slice.removed && !IsUnstartedGroup(*state, slice) && !finished_slices.contains(id))
         slices_by_owner[slice.owner.shard].push_back(slice);
     }
     return os::RunInParallel(slices_by_owner.size(), [&](size_t index) {

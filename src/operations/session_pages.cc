@@ -8,6 +8,7 @@
 #include "operations/sessions.h"
 #include "os/clock.h"
 #include "store/address_queries.h"
+#include "store/queries.h"
 
 namespace shardnat::operations {
 namespace {
@@ -76,7 +77,7 @@ absl::StatusOr<SessionListPage> FetchSessionPage(OperatorClient& client,
   for (auto entry = state.slices.FindLowerBound(cursor.slice); entry != state.slices.end();
        ++entry) {
     const store::SliceRecord& slice = entry->second;
-    if (slice.removed) continue;
+    if (slice.removed || IsUnstartedGroup(state, slice)) continue;
     if (filter.public_endpoint &&
         FindSliceOfAddress(state, filter.public_endpoint->address) != &slice) {
       continue;

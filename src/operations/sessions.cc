@@ -57,6 +57,7 @@ std::vector<std::string> ListSessions(OperatorClient& client, const slice::Sessi
   for (const SliceStatus& slice : cluster.slices) {
     if (filter.public_endpoint && !slice.Contains(filter.public_endpoint->address)) continue;
     has_required_slices |= filter.public_endpoint.has_value();
+    if (slice.IsUnstartedGroup()) continue;
     absl::Status status = ListSliceSessions(client, slice, filter, visit);
     if (!cluster.store_error.empty() && !slice.is_protected)
       status.Update(absl::UnavailableError("neither etcd nor the buddy confirms the owner"));

@@ -205,7 +205,7 @@ std::optional<Promotion> Follower::ResumeOwnership(Time now) {
 Promotion Follower::StartEmpty() {
   const store::SliceRecord& record = records_.record();
   DiscardTable();
-  if (record.epoch == 1) return {OwnershipCause::kCreation};
+  if (record.epoch == 1 || record.has_unused_addresses) return {OwnershipCause::kCreation};
   if (record.reset_count > 0) {
     ReportEvent(context_, Counter::kReset, Event::Severity::kError, record,
                 "both replicas were lost; the slice restarts with no sessions, and its new flows "

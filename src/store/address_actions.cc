@@ -279,6 +279,22 @@ absl::StatusOr<Transaction> PlanAddressAddition(const ClusterState& state, Ipv4P
   return transaction;
 }
 
+absl::StatusOr<Transaction> PlanGroupReassignment(const ClusterState& state,
+                                                  const SliceRecord& group, ShardId owner,
+                                                  bool may_have_been_in_map) {
+  const SliceRecord* current = state.slices.Find(group.id);
+  if (current == nullptr || *current != group || !IsUnstartedGroup(state, group)) {
+    return Transaction();
+  }
+  ASSIGN_OR_RETURN(Transaction transaction, PlanSliceReset(state, group.id, owner));
+  if (transaction.writes.empty() || may_have_been_in_map) return transaction;
+  SliceRecord next = MakeResetRecord(group, {owner, state.registrations.Find(owner)->incarnation});
+  next.reset_count = group.reset_count;
+  next.has_unused_addresses = group.initial_epoch == 1 || group.has_unused_addresses;
+  transaction.writes = {EncodeRecord(next)};
+  return transaction;
+}
+
 absl::StatusOr<Transaction> PlanAddressActivation(const ClusterState& state, Ipv4Prefix prefix) {
   if (!state.map) return MakeFailedPrecondition("the cluster has no shard");
   std::map<SliceId, placement::SliceEntry> entries;

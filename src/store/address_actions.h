@@ -24,6 +24,11 @@ inline constexpr size_t kMaxAddressesPerTenant = 64;
 absl::StatusOr<Transaction> PlanAddressAddition(const ClusterState& state, Ipv4Prefix prefix,
                                                 SliceKind kind, std::span<const ShardId> shards,
                                                 const SeenSlices& seen_slices = {});
+// Gives `group` to `owner` if it still has the same record, and IsUnstartedGroup() is true. Unless
+// `may_have_been_in_map`, which only a restore of the store allows, that counts as no reset.
+absl::StatusOr<Transaction> PlanGroupReassignment(const ClusterState& state,
+                                                  const SliceRecord& group, ShardId owner,
+                                                  bool may_have_been_in_map);
 // The second step, once the groups are protected and the blocks have routes.
 absl::StatusOr<Transaction> PlanAddressActivation(const ClusterState& state, Ipv4Prefix prefix);
 

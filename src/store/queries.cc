@@ -49,6 +49,10 @@ bool HoldsBuckets(const ClusterState& state, SliceId slice) {
   return entry != nullptr && (entry->weight > 0 || state.map->IsPreviousHolder(slice));
 }
 
+bool IsUnstartedGroup(const ClusterState& state, const SliceRecord& slice) {
+  return slice.IsGroup() && !slice.buddy && state.map && state.map->FindSlice(slice.id) == nullptr;
+}
+
 bool MayHaveLostFlows(const ClusterState& state, const SliceRecord& slice) {
   if (slice.reset_count == 0 && !slice.inherits_lost_flows) return false;
   const ShardIntent* intent = state.intents.Find(slice.native_shard);

@@ -25,6 +25,10 @@ std::vector<SliceRecord> GetNativeSlices(const ClusterState& state, ShardId shar
 // session and can get none.
 bool HoldsBuckets(const ClusterState& state, SliceId slice);
 
+// Whether `slice` is a group whose addition has stopped before its first buddy. It has no session,
+// and gets none until the addition is repeated.
+bool IsUnstartedGroup(const ClusterState& state, const SliceRecord& slice);
+
 // Whether flows may have lost sessions on the addresses of `slice` before its initial epoch, and no
 // operator has declared them ended.
 bool MayHaveLostFlows(const ClusterState& state, const SliceRecord& slice);

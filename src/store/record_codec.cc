@@ -141,6 +141,7 @@ Transaction::Write EncodeRecord(const SliceRecord& record) {
   message.set_reset_count(record.reset_count);
   message.set_removed(record.removed);
   message.set_inherits_lost_flows(record.inherits_lost_flows);
+  message.set_unused_addresses(record.has_unused_addresses);
   message.set_kind(static_cast<proto::Slice::Kind>(record.kind));
   message.set_lease_ms(record.lease / 1ms);
   for (const FormerReplica& former : record.former_replicas) {
@@ -169,6 +170,7 @@ absl::StatusOr<SliceRecord> DecodeSliceRecord(const KeyValue& entry) {
                      .reset_count = message.reset_count(),
                      .removed = message.removed(),
                      .inherits_lost_flows = message.inherits_lost_flows(),
+                     .has_unused_addresses = message.unused_addresses(),
                      .kind = static_cast<SliceKind>(message.kind()),
                      .lease = message.lease_ms() * 1ms,
                      .revision = entry.revision};

@@ -43,6 +43,7 @@ SliceRecord MakeResetRecord(const SliceRecord& previous, ReplicaId owner) {
   record.lease = 0s;
   record.initial_epoch = ++record.epoch;
   ++record.reset_count;  // A record without a buddy may come from a backup, and so proves nothing.
+  record.has_unused_addresses = false;
   record.owner = owner;
   record.buddy.reset();
   record.outgoing_buddy.reset();

@@ -11,7 +11,7 @@
 
 namespace shardnat::store {
 
-// One run of one shard. A restarted shard is another replica and holds nothing.
+// One incarnation of one shard. A shard that starts without its tables is another replica.
 struct ReplicaId {
   ShardId shard{};
   Incarnation incarnation = 0;
@@ -65,6 +65,8 @@ struct SliceRecord {
   bool removed = false;      // The record remains so that a later slice gets a higher epoch.
   // A removed slice with these addresses may have left live flows. On a removed slice, it did.
   bool inherits_lost_flows = false;
+  // No flow has had one of the addresses before `initial_epoch`, whose owner quarantines nothing.
+  bool has_unused_addresses = false;
   SliceKind kind = SliceKind::kNative;
   // Neither replica has a longer lease, whatever its settings. 0 before the first buddy, and in a
   // record of release 0.6.0, whose leases are shorter than the quarantine after a reset.
