@@ -33,10 +33,6 @@ absl::StatusOr<Reply> HandlePutPrefix(const Call& call) {
   using enum store::SliceKind;
   RETURN_IF_ERROR(AddAddresses(call.backend.GetClient(), prefix,
                                kind == "dedicated" ? kDedicatedGroup : kSharedGroup));
-  call.backend.WaitForState([&](const store::ClusterState& state) {
-    const store::SliceRecord* slice = FindSliceOfAddress(state, prefix.base);
-    return slice != nullptr && IsInMap(state, slice->id, prefix.base);
-  });
   return Reply{{{"prefix", ToString(prefix)}, {"kind", kind}}};
 }
 

@@ -70,7 +70,7 @@ ApiServer::Response ApiServer::HandleRequest(const HttpRequest& request) {
     return HttpContent{admin::kJsonContentType,
                        request.path.ends_with(".json") ? openapi_text_ : "{}"};
   }
-  ASSIGN_OR_RETURN(const store::ClusterStatePointer state, backend_.GetState());
+  ASSIGN_OR_RETURN(const store::ClusterStatePointer state, backend_.WaitForOwnWrites());
   ASSIGN_OR_RETURN(const store::TokenRecord* token, Authenticate(*state, request.authorization));
   if (request.method == "GET" && request.path == "/metrics") {
     RETURN_IF_ERROR(CheckScope(*token, kMetricsScope));
@@ -125,7 +125,6 @@ ApiServer::Response ApiServer::CallRoute(const Route& route, const HttpRequest& 
   if (route.authorize) RETURN_IF_ERROR(route.authorize(call));
   ASSIGN_OR_RETURN(const std::shared_ptr<void> slot, AcquireSlot(token));
   if (route.method != "GET") {
-    RETURN_IF_ERROR(CheckStoreIsComplete(state));
     audit_entry["event"] = "request";
     RETURN_IF_ERROR(WriteAuditEntry(audit_entry));
   }

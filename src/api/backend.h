@@ -23,36 +23,34 @@ class Backend {
 
   operations::OperatorClient& GetClient() { return *client_; }
 
-  // Does not block. Fails with kUnavailable before the first listing, and after kMaxStateAge
-  // without etcd.
+  // Does not block. Fails with kUnavailable unless etcd has confirmed the state within
+  // kMaxStateAge, and has all of its records.
   absl::StatusOr<store::ClusterStatePointer> GetState() const;
-  // Waits briefly until the watch shows a write, so that the caller's next read does too.
-  store::ClusterStatePointer WaitForState(
-      const std::function<bool(const store::ClusterState&)>& shows_write) const;
+  // Like GetState(), but waits until the state has every write that this instance has made or read.
+  absl::StatusOr<store::ClusterStatePointer> WaitForOwnWrites() const;
 
   // The shards' counts for all tenants. Callers share a query for a second.
   std::shared_ptr<const operations::TenantList> GetTenantUsage();
 
  private:
   void HandleState(store::ClusterStatePointer state);
-  void ProbeStore(const std::stop_token& stop_token);
+  // Whether `stored` continues the cluster of the last state that needed no repair.
+  bool IsSameCluster(const store::ClusterState& stored) const;
+  void ResolveLostRecords();
 
   mutable std::mutex mutex_;
   mutable std::condition_variable_any state_changed_;
-  store::ClusterStatePointer state_;  // Guarded by mutex_.
-  Time contact_time_;                 // At which etcd last answered. Guarded by mutex_.
+  store::ClusterStatePointer state_;    // Guarded by mutex_.
+  placement::MapPointer complete_map_;  // Of the last state without repairs. Guarded by mutex_.
   std::mutex usage_mutex_;
   std::shared_ptr<const operations::TenantList> usage_;  // Guarded by usage_mutex_.
   Time usage_time_;                                      // Guarded by usage_mutex_.
   const std::unique_ptr<operations::OperatorClient> client_;
-  std::jthread prober_;
+  std::jthread resolver_;
 };
 
 // Calls `visit` with the record of each attached VM.
 void VisitAttachedVms(const store::ClusterState& state,
                       const std::function<void(const store::VmRecord&)>& visit);
-
-// Fails with kUnavailable while etcd lacks records that `state` has, such as a reservation.
-absl::Status CheckStoreIsComplete(const store::ClusterState& state);
 
 }  // namespace shardnat::api

@@ -54,7 +54,6 @@ absl::Status StoreHost(const Call& call, HostRecord record) {
     return store::Transaction{.writes = {EncodeRecord(record)}};
   };
   RETURN_IF_ERROR(ApplyKeyChange(call.backend.GetClient().GetStore(), plan).status());
-  call.backend.WaitForState(is_stored);
   return absl::OkStatus();
 }
 

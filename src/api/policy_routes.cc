@@ -18,11 +18,7 @@ absl::StatusOr<Reply> HandleListRules(const Call& call) {
                   [&](store::RuleId id) { return operations::ToJson(*call.state.rules.Find(id)); });
 }
 
-nlohmann::json DescribeRuleChange(const Call& call, const operations::RuleChange& change) {
-  call.backend.WaitForState([&](const store::ClusterState& state) {
-    const store::RuleRecord* rule = state.rules.Find(change.rule.id);
-    return rule != nullptr && rule->generation >= change.rule.generation;
-  });
+nlohmann::json DescribeRuleChange(const operations::RuleChange& change) {
   nlohmann::json result = operations::ToJson(change.rule);
   result["pending_shards"] = change.pending_shards;
   return result;
@@ -37,14 +33,14 @@ absl::StatusOr<Reply> HandleAddRule(const Call& call) {
   RETURN_IF_ERROR(call.Parse("remote", operations::ParseRulePrefix, match.remote));
   ASSIGN_OR_RETURN(const operations::RuleChange change,
                    AddRule(call.backend.GetClient(), match, is_denied));
-  return Reply{DescribeRuleChange(call, change), change.has_changed};
+  return Reply{DescribeRuleChange(change), change.has_changed};
 }
 
 absl::StatusOr<Reply> HandleDeleteRule(const Call& call) {
   ASSIGN_OR_RETURN(
       const operations::RuleChange change,
       RemoveRule(call.backend.GetClient(), call.arguments.at("id").get<store::RuleId>()));
-  return Reply{DescribeRuleChange(call, change)};
+  return Reply{DescribeRuleChange(change)};
 }
 
 std::vector<Field> ListRuleFields(std::vector<Field> fields) {

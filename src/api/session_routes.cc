@@ -72,7 +72,6 @@ absl::StatusOr<Reply> HandleWhois(const Schema& binding_schema, const Call& call
   operations::WhoisSubject subject;
   RETURN_IF_ERROR(call.Parse("public", operations::ParseWhoisSubject, subject));
   const auto* address = std::get_if<Ipv4Address>(&subject);
-  if (address != nullptr) RETURN_IF_ERROR(CheckStoreIsComplete(call.state));
   const auto time = call.Find<std::string>("at");
   ASSIGN_OR_RETURN(const json answer,
                    address != nullptr

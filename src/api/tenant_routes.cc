@@ -71,9 +71,6 @@ absl::StatusOr<Reply> HandlePutTenant(const Call& call) {
   ASSIGN_OR_RETURN(const auto pending_shards,
                    ChangeTenantSettings(call.backend.GetClient(), tenant,
                                         [&](TenantSettings& stored) { stored = settings; }));
-  call.backend.WaitForState([&](const store::ClusterState& state) {
-    return FindTenantSettings(state, tenant) == settings;
-  });
   nlohmann::json result = operations::ToJson(tenant, settings);
   result["pending_shards"] = pending_shards;
   return Reply{std::move(result)};

@@ -62,10 +62,6 @@ absl::StatusOr<Reply> HandlePutVm(const Call& call) {
   if (absl::IsNotFound(is_new.status()))
     return absl::InvalidArgumentError(is_new.status().message());
   RETURN_IF_ERROR(is_new.status());
-  call.backend.WaitForState([&](const store::ClusterState& state) {
-    const VmRecord* record = FindAttachedVm(state, attachment.vm);
-    return record != nullptr && record->host == attachment.host;
-  });
   return Reply{DescribeVm(operations::MakeVmRecord(vm.attachment)), *is_new};
 }
 
@@ -76,8 +72,6 @@ absl::StatusOr<Reply> HandleDeleteVm(const Call& call) {
                {.is_forced = call.arguments.value("force", false), .may_search_hosts = false})
           .status();
   if (!absl::IsNotFound(status)) RETURN_IF_ERROR(status);
-  call.backend.WaitForState(
-      [&](const store::ClusterState& state) { return FindAttachedVm(state, id) == nullptr; });
   return Reply{};
 }
 

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <future>
+#include <mutex>
 
 #include "absl/strings/match.h"
 #include "base/status.h"
@@ -9,6 +10,7 @@
 #include "etcd/listing.h"
 #include "etcd/preconnector.h"
 #include "etcd/watcher.h"
+#include "os/clock.h"
 #include "os/polling.h"
 #include "store/keys.h"
 
@@ -85,6 +87,30 @@ struct Client::Implementation {
     });
   }
 
+  void ObserveWrite(store::Revision revision) {
+    const std::lock_guard lock(observation_mutex);
+    // After a restore, the watch reaches no earlier observation's revision.
+    if (revision > last_write.revision || watcher.GetConfirmationTime() >= last_write.time) {
+      last_write = {revision, os::ReadClock()};
+    }
+  }
+  void ObserveEntries(std::span<const store::KeyValue> entries) {
+    if (!entries.empty())
+      ObserveWrite(std::ranges::max_element(entries, {}, &store::KeyValue::revision)->revision);
+  }
+
+  absl::StatusOr<store::TransactionResult> Execute(const store::Transaction& transaction,
+                                                   Time deadline) {
+    const Response response =
+        CallAndWait(kTransactionPath, EncodeTransaction(transaction), deadline);
+    ASSIGN_OR_RETURN(store::TransactionResult result, GetResult(transaction, response));
+    if (result.outcome == store::Outcome::kApplied && !transaction.writes.empty()) {
+      ObserveWrite(result.revision);
+    }
+    ObserveEntries(result.reads);
+    return result;
+  }
+
   // A listing is too expensive to hedge, so a hedged probe selects its member.
   absl::StatusOr<store::ClusterStatePointer> ListKeys(const std::vector<KeyRange>& ranges,
                                                       Time first_page_deadline,
@@ -93,6 +119,7 @@ struct Client::Implementation {
                      CallAndWait(kRangePath, EncodeProbeRequest(), first_page_deadline));
     const auto on_page = [&](const KeyRange& range, std::span<const store::KeyValue> entries) {
       builder.MergePage(range.start, range.end, entries);
+      ObserveEntries(entries);
     };
     const auto revision = RunAndWait<absl::StatusOr<store::Revision>>([&](auto callback) {
       StartListing(*loop, {probe.member_index, ranges, GetRequestTimeout(first_page_deadline),
@@ -144,6 +171,8 @@ struct Client::Implementation {
   const std::vector<std::string> endpoints;
   std::atomic<bool> is_over_quota = false;
   std::atomic<bool> is_watching = false;
+  std::mutex observation_mutex;
+  ObservedWrite last_write;  // Guarded by observation_mutex.
   Time next_log_time = Time::min();
   StateCallback state_callback;
   std::unique_ptr<HttpLoop> loop;
@@ -193,6 +222,25 @@ void Client::SeedWatch(store::ClusterStatePointer seed) {
   Implementation* implementation = implementation_.get();
   implementation->loop->ScheduleTask(
       0s, [implementation, seed = std::move(seed)] { implementation->watcher.SetSeed(seed); });
+}
+
+void Client::ForgetLostRecords() {
+  Watcher& watcher = implementation_->watcher;
+  implementation_->loop->ScheduleTask(0s, [&watcher] { watcher.ForgetLostRecords(); });
+}
+
+Time Client::GetWatchConfirmationTime() const {
+  return implementation_->watcher.GetConfirmationTime();
+}
+
+void Client::SetMaxConfirmationAge(Duration age) {
+  Watcher& watcher = implementation_->watcher;
+  implementation_->loop->ScheduleTask(0s, [&watcher, age] { watcher.SetMaxConfirmationAge(age); });
+}
+
+Client::ObservedWrite Client::GetLastObservedWrite() const {
+  const std::lock_guard lock(implementation_->observation_mutex);
+  return implementation_->last_write;
 }
 
 void Client::StartQuotaProbes() {
@@ -255,9 +303,7 @@ absl::StatusOr<store::ClusterStatePointer> Client::ReadState(Duration timeout, L
 
 absl::StatusOr<store::TransactionResult> Client::Execute(const store::Transaction& transaction,
                                                          Duration timeout) {
-  return GetResult(transaction,
-                   implementation_->CallAndWait(kTransactionPath, EncodeTransaction(transaction),
-                                                Time::clock::now() + timeout));
+  return implementation_->Execute(transaction, Time::clock::now() + timeout);
 }
 
 absl::StatusOr<store::ClusterStatePointer> Client::ApplyChange(
@@ -275,9 +321,7 @@ absl::StatusOr<store::ClusterStatePointer> Client::ApplyChange(
     ASSIGN_OR_RETURN(const store::Transaction transaction, planner(*state));
     if (transaction.writes.empty()) return absl::OkStatus();
 
-    const Response response =
-        implementation_->CallAndWait(kTransactionPath, EncodeTransaction(transaction), deadline);
-    ASSIGN_OR_RETURN(const auto result, GetResult(transaction, response));
+    ASSIGN_OR_RETURN(const auto result, implementation_->Execute(transaction, deadline));
     if (result.outcome != store::Outcome::kApplied) {
       return absl::UnavailableError("the change conflicts with concurrent changes in etcd");
     }

@@ -41,7 +41,21 @@ class Client {
   void StartWatch(StateCallback callback);
   // Adds what etcd has lost of `seed` to the watch's later states, with its repairs.
   void SeedWatch(store::ClusterStatePointer seed);
+  // Makes the watch list again, and forget the records that etcd has lost.
+  void ForgetLostRecords();
   bool IsWatching() const;
+  // The last state that the callback has received has every write before this os::ReadClock().
+  Time GetWatchConfirmationTime() const;
+  // Makes the watch list again whenever its probes have confirmed no state for `age`.
+  void SetMaxConfirmationAge(Duration age);
+
+  // A write to one of shardnat's keys, which had applied at `time`.
+  struct ObservedWrite {
+    store::Revision revision = 0;
+    Time time = Time::min();
+  };
+  // The latest that a blocking call has made or read.
+  ObservedWrite GetLastObservedWrite() const;
 
   // Tests every few seconds, without changing a record, whether etcd's quota permits a write.
   void StartQuotaProbes();

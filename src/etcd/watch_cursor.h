@@ -17,6 +17,9 @@ class WatchCursor {
   // Every write up to this revision has been delivered, unless TakeGap() reports otherwise.
   store::Revision revision() const { return revision_; }
 
+  // False from PrepareResumption() until the watch has repeated the last known write.
+  bool IsVerified() const { return !needs_verification_; }
+
   // Returns the start revision for a watch that replaces an interrupted one. That watch repeats the
   // last known write, which Advance() verifies.
   store::Revision PrepareResumption();

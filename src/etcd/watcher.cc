@@ -2,6 +2,7 @@
 
 #include "base/status.h"
 #include "etcd/listing.h"
+#include "os/clock.h"
 #include "store/keys.h"
 
 namespace shardnat::etcd {
@@ -33,12 +34,20 @@ void Watcher::SetSeed(store::ClusterStatePointer seed) {
   on_state_(state_);
 }
 
-void Watcher::SelectMember() {
-  caller_.StartCall(kRangePath, EncodeProbeRequest(), caller_.ExtendTimeout(kProbeTimeout),
-                    [this](const auto& response) { RestartOnError(HandleSelection(response)); });
+void Watcher::ForgetLostRecords() {
+  forgets_lost_records_ = true;
+  RestartWithListing();
 }
 
-absl::Status Watcher::HandleSelection(const absl::StatusOr<HedgedCaller::Response>& response) {
+void Watcher::SelectMember() {
+  caller_.StartCall(kRangePath, EncodeProbeRequest(), caller_.ExtendTimeout(kProbeTimeout),
+                    [this, start_time = os::ReadClock()](const auto& response) {
+                      RestartOnError(HandleSelection(response, start_time));
+                    });
+}
+
+absl::Status Watcher::HandleSelection(const absl::StatusOr<HedgedCaller::Response>& response,
+                                      Time start_time) {
   RETURN_IF_ERROR(response.status());
   ASSIGN_OR_RETURN(const store::Revision revision, DecodeRevision(response->body));
   member_index_ = response->member_index;
@@ -46,6 +55,7 @@ absl::Status Watcher::HandleSelection(const absl::StatusOr<HedgedCaller::Respons
   if (needs_listing_) {
     ListKeys();
   } else {
+    pending_probe_ = {revision, start_time};
     StartWatch(cursor_.PrepareResumption());
     ScheduleListing();  // The cursor compares only one write.
   }
@@ -53,6 +63,7 @@ absl::Status Watcher::HandleSelection(const absl::StatusOr<HedgedCaller::Respons
 }
 
 void Watcher::ListKeys() {
+  if (std::exchange(forgets_lost_records_, false)) builder_ = store::ClusterStateBuilder();
   newest_listed_entry_ = {};
   const auto on_page = [this](const KeyRange& range, std::span<const store::KeyValue> entries) {
     builder_.MergePage(range.start, range.end, entries);
@@ -60,9 +71,10 @@ void Watcher::ListKeys() {
       if (entry.revision > newest_listed_entry_.revision) newest_listed_entry_ = entry;
     }
   };
-  const auto on_completion = [this](const absl::StatusOr<store::Revision>& revision) {
-    RestartOnError(HandleListing(revision), listing_backoff_);
-  };
+  const auto on_completion =
+      [this, start_time = os::ReadClock()](const absl::StatusOr<store::Revision>& revision) {
+        RestartOnError(HandleListing(revision, start_time), listing_backoff_);
+      };
   StartListing(loop_, {member_index_,
                        {MakePrefixRange(store::kKeyPrefix)},
                        caller_.ExtendTimeout(kPageTimeout),
@@ -70,7 +82,8 @@ void Watcher::ListKeys() {
                        on_completion});
 }
 
-absl::Status Watcher::HandleListing(const absl::StatusOr<store::Revision>& revision) {
+absl::Status Watcher::HandleListing(const absl::StatusOr<store::Revision>& revision,
+                                    Time start_time) {
   RETURN_IF_ERROR(revision.status());
   needs_listing_ = false;
   listing_backoff_.Reset();
@@ -79,6 +92,9 @@ absl::Status Watcher::HandleListing(const absl::StatusOr<store::Revision>& revis
   cursor_ = WatchCursor(listing);
   state_ = builder_.ApplyChanges(*revision, {});
   on_state_(state_);
+  has_gap_ = false;
+  pending_probe_ = {*revision, start_time};
+  ConfirmState();
   StartWatch(*revision + 1);
   return absl::OkStatus();
 }
@@ -104,25 +120,44 @@ void Watcher::StartWatch(store::Revision start_revision) {
 absl::Status Watcher::HandleWatchLine(std::string_view line) {
   ASSIGN_OR_RETURN(std::vector<WatchEvent> events, DecodeWatchResponse(line));
   ASSIGN_OR_RETURN(const EntryBatch changes, cursor_.Advance(std::move(events)));
-  if (cursor_.TakeGap()) ScheduleListing();
-  if (changes.entries.empty()) return absl::OkStatus();
-  state_ = builder_.ApplyChanges(changes.revision, changes.entries);
-  on_state_(state_);
+  if (cursor_.TakeGap()) {
+    has_gap_ = true;
+    ScheduleListing();
+  }
+  if (!changes.entries.empty()) {
+    state_ = builder_.ApplyChanges(changes.revision, changes.entries);
+    on_state_(state_);
+  }
+  ConfirmState();
   return absl::OkStatus();
+}
+
+void Watcher::ConfirmState() {
+  if (!pending_probe_ || has_gap_ || !cursor_.IsVerified()) return;
+  if (cursor_.revision() < pending_probe_->revision) return;
+  confirmation_time_ = std::exchange(pending_probe_, std::nullopt)->time;
 }
 
 // A watch on a member that is dead, paused or without quorum stays open and silent. A linearizable
 // read on the same member fails in all three cases. Its revision also reveals a watch that has
 // stalled on a working member, which etcd's guarantees allow.
 void Watcher::ScheduleProbe(store::Revision previous_revision) {
+  const Time earliest_time = os::ReadClock() + kProbeInterval;
   HttpLoop::Request request{member_index_, kRangePath, EncodeProbeRequest(),
                             caller_.ExtendTimeout(kProbeTimeout)};
-  request.on_completion = [this, previous_revision, watch = watch_](const auto& body) {
+  request.on_completion = [this, previous_revision, earliest_time,
+                           watch = watch_](const auto& body) {
     if (watch != watch_) return;
     const absl::StatusOr<store::Revision> revision = DecodeRevision(body);
     RestartOnError(revision.status());
     if (!revision.ok()) return;
     reconnection_backoff_.Reset();
+    if (!pending_probe_) pending_probe_ = {*revision, earliest_time};
+    ConfirmState();
+    if (pending_probe_ && max_confirmation_age_ &&
+        GetConfirmationTime() < earliest_time - *max_confirmation_age_) {
+      return RestartWithListing();
+    }
     if (cursor_.revision() < previous_revision) ScheduleListing();
     ScheduleProbe(*revision);
   };
@@ -136,11 +171,15 @@ void Watcher::ScheduleListing() {
   const Duration delay = kListingDelayPerKey * (key_count / 2 + random_.DrawBelow(key_count + 1));
   loop_.ScheduleTask(delay, [this] {
     is_listing_scheduled_ = false;
-    needs_listing_ = true;
-    if (!watch_) return;  // A restart is in progress.
-    StopWatch();
-    SelectMember();
+    RestartWithListing();
   });
+}
+
+void Watcher::RestartWithListing() {
+  needs_listing_ = true;
+  if (!watch_) return;  // A restart is in progress.
+  StopWatch();
+  SelectMember();
 }
 
 void Watcher::StopWatch() {
