@@ -309,6 +309,17 @@ absl::StatusOr<AddressChange> ReleaseAddress(OperatorClient& client, Ipv4Address
         ToString(address));
   }
   const std::optional<TenantId> tenant = expected_tenant ? expected_tenant : record.GetTenant();
+  const auto is_of_other_tenant = [&](const store::Allocation& entry) {
+    return entry.tenant != tenant;
+  };
+  // The command may repeat an earlier tenant's release.
+  if (!expected_tenant && record.IsAllocated() &&
+      std::ranges::any_of(record.allocations, is_of_other_tenant)) {
+    return MakeFailedPrecondition(
+        "{0} has had another tenant before tenant {1}; to take it from tenant {1}, pass --tenant "
+        "{1}",
+        ToString(address), ToNumber(*tenant));
+  }
   if (!tenant) return AddressChange{state, tenant, {address}};
   ASSIGN_OR_RETURN(state, ApplyAddressChange(client, tenant, [&](const ClusterState& current) {
                      return PlanAddressRelease(current, *tenant, address, ReadUnixMicroseconds());

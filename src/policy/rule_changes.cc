@@ -29,23 +29,30 @@ absl::StatusOr<store::Transaction> PlanRuleAddition(const RuleTable& rules,
   if (match.protocol == packet::Protocol::kIcmp && match.port != 0) {
     return absl::InvalidArgumentError("icmp has no port");
   }
-  if (const store::RuleRecord* existing = FindRuleWithMatch(rules, match)) {
-    if (existing->is_removed) {
-      return PlanWrite(
-          {existing->id, existing->generation, match, is_denied, false, existing->revision},
-          read_time_ms);
-    }
+  const store::RuleRecord* existing = FindRuleWithMatch(rules, match);
+  if (existing != nullptr && !existing->is_removed) {
     if (existing->is_denied == is_denied) return store::Transaction();
     return MakeError(absl::StatusCode::kAlreadyExists, "rule {} says {}; remove it first",
                      ToNumber(existing->id), DescribeRule(*existing));
   }
-  // Concurrent additions choose the same id, so only one of them applies.
   const uint32_t last_id = rules.size() == 0 ? 0 : ToNumber(std::prev(rules.end())->first);
-  if (last_id >= kMaxRuleCount) {
+  store::RuleRecord rule{store::RuleId{last_id + 1}, 0, match, is_denied};
+  // Of concurrent additions with this match or a new id, only one applies.
+  std::vector<store::Transaction::Condition> conditions = {{GetRuleKey(rule.id), 0}};
+  for (const auto& [id, removed] : rules) {
+    if (removed.match != match) continue;
+    conditions.push_back({GetRuleKey(id), removed.revision});
+    // A repeated removal of the other action's rule must not remove this one.
+    if (removed.is_denied == is_denied) rule = removed;
+  }
+  if (ToNumber(rule.id) > kMaxRuleCount) {
     return MakeFailedPrecondition("the cluster has had {} different rules, which is the limit",
                                   kMaxRuleCount);
   }
-  return PlanWrite({store::RuleId{last_id + 1}, 0, match, is_denied}, read_time_ms);
+  rule.is_removed = false;
+  store::Transaction transaction = PlanWrite(rule, read_time_ms);
+  transaction.conditions = std::move(conditions);
+  return transaction;
 }
 
 store::Transaction PlanRuleRemoval(const RuleTable& rules, store::RuleId id,

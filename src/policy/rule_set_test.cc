@@ -61,7 +61,7 @@ TEST(RuleSetTest, MostSpecificRuleDecidesAfterAnyChanges) {
   }
 }
 
-TEST(RuleChangesTest, OneMatchHasOneRecord) {
+TEST(RuleChangesTest, OneMatchHasOneRecordForEachAction) {
   store::TestStore store;
   const auto concurrent_addition = PlanRuleAddition(store.state().rules, kSmtp, false);
   store.Apply(PlanRuleAddition(store.state().rules, kSmtp, true));
@@ -70,8 +70,14 @@ TEST(RuleChangesTest, OneMatchHasOneRecord) {
   EXPECT_EQ(PlanRuleAddition(store.state().rules, kSmtp, false).status().message(),
             "rule 1 says deny tcp port 25 by default; remove it first");
   store.Apply(PlanRuleRemoval(store.state().rules, RuleId{1}));
+  const auto concurrent_reuse = PlanRuleAddition(store.state().rules, kSmtp, true);
   store.Apply(PlanRuleAddition(store.state().rules, kSmtp, false));
-  EXPECT_EQ(store.state().rules.size(), 1);
+  EXPECT_NE(store.Execute(concurrent_reuse), store::Outcome::kApplied);
+  EXPECT_TRUE(PlanRuleRemoval(store.state().rules, RuleId{1}).writes.empty());
+  store.Apply(PlanRuleRemoval(store.state().rules, RuleId{2}));
+  store.Apply(PlanRuleAddition(store.state().rules, kSmtp, true));
+  EXPECT_FALSE(store.state().rules.Find(RuleId{1})->is_removed);
+  EXPECT_EQ(store.state().rules.size(), 2);
 }
 
 TEST(RuleChangesTest, RestoredBackupUndoesNoChange) {

@@ -25,7 +25,7 @@ struct RuleMatch {
   auto operator<=>(const RuleMatch&) const = default;
 };
 
-// A record keeps its match for ever, so that adding and removing one rule uses one key.
+// A record keeps its match and action for ever, so that adding and removing one rule uses one key.
 struct RuleRecord {
   RuleId id{};
   uint64_t generation = 0;

@@ -115,7 +115,7 @@ absl::Status FinishAddressChange(const Context& context, OperatorClient& client,
 absl::Status RunAddressRelease(const Context& context, OperatorClient& client,
                                const AddressOptions& options) {
   return FinishAddressChange(context, client, options,
-                             ReleaseAddress(client, options.address, std::nullopt),
+                             ReleaseAddress(client, options.address, options.tenant),
                              /*ends_when_empty=*/true);
 }
 
@@ -188,10 +188,13 @@ void AddAddressCommands(CLI::App& root) {
       ->excludes(count);
 
   constexpr const char* kWaitUntilEmpty = "Show progress until its last session has ended";
+  CLI::App& release = AddAddressCommand(root, options, "release",
+                                        "Take an address from its tenant; its sessions continue",
+                                        kWaitUntilEmpty, RunAddressRelease);
+  AddParsedOption(release, "--tenant", options->tenant, ParseId<TenantId>,
+                  "Release it only from this tenant; required if it has had another");
   for (CLI::App* command :
-       {&AddAddressCommand(root, options, "release",
-                           "Take an address from its tenant; its sessions continue",
-                           kWaitUntilEmpty, RunAddressRelease),
+       {&release,
         &AddAddressCommand(root, options, "drain",
                            "Give an address no new flow; its sessions continue", kWaitUntilEmpty,
                            std::bind_front(RunAddressDrain, true)),
