@@ -1,8 +1,10 @@
-// A usage file in which the input overwrites some bytes, and the input as a file, a file name and a
-// shard's answer. A damaged file must fail, and never give other counts.
+// A usage file in which the input overwrites some bytes, and the input as a file, a file name, a
+// ledger and a shard's answer. A damaged file must fail, and never give other counts.
 
+#include "absl/strings/escaping.h"
+#include "base/bytes.h"
 #include "base/check.h"
-#include "usage/file_name.h"
+#include "usage/ledger.h"
 #include "usage/query.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
@@ -29,5 +31,14 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   if (const auto name = usage::ParseFileName(input)) SHARDNAT_CHECK(ToString(*name) == input);
   usage::Records answer;
   AddEncodedRecords(query, input, answer).IgnoreError();
+
+  std::array<uint8_t, 4> checksum{};
+  shardnat::Store32(checksum.data(), usage::ComputeCrc32(input));
+  const std::string text =
+      absl::Base64Escape(input + std::string(checksum.begin(), checksum.end()));
+  if (const auto ledger = usage::DecodeLedger(text);
+      ledger.ok() && ledger->versions.size() < 10000) {
+    SHARDNAT_CHECK(usage::DecodeLedger(EncodeLedger(*ledger)).value().versions == ledger->versions);
+  }
   return 0;
 }

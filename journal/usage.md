@@ -24,6 +24,8 @@ Shards had no channel for bulk data. Their admin tokens differ, and the links be
 
 ## When a minute is complete
 
+This was the rule of 0.7.0. It lost counts, and [a ledger](bug-usage-cursor-skips-counts.md) has replaced it.
+
 A cursor must return each count once. Waiting for every shard would stop billing for as long as one machine is in repair. But a shard that holds no replica translates nothing,
 so the cursor waits only for silent shards that still hold one. A paused shard would add its last counts to a minute that the cursor has passed, so counts
 that are more than 5 s late go to the current minute.

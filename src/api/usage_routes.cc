@@ -19,8 +19,7 @@ absl::StatusOr<Reply> HandleGetUsage(const Call& call) {
       const operations::UsageTotals totals,
       SumUsage(call.backend.GetClient(), call.state, tenant, period, /*lists_vms=*/false));
   if (totals.gaps.empty()) return Reply{ToJson(tenant, totals)};
-  return MakeError(absl::StatusCode::kUnavailable, "the usage may be incomplete: {}",
-                   fmt::join(totals.gaps, "; "));
+  return operations::MakeIncompleteUsageError(totals.gaps);
 }
 
 absl::StatusOr<Reply> HandleListUsage(const Call& call) {
@@ -66,8 +65,9 @@ std::vector<Route> ListUsageRoutes() {
                       "RFC 3339 or Unix seconds, rounded down. By default the oldest usage.",
                       kOptional};
   static const Schema kTotals = {
-      "Usage", ListUsageFields({"silent_shards", Type::kStrings,
-                                "The shards whose last seconds may be missing."})};
+      "Usage",
+      ListUsageFields({"silent_shards", Type::kStrings,
+                       "The shards that did not answer. Their last counts go to a later period."})};
   static const Schema kRecord = {"UsageRecord",
                                  ListUsageFields({"vm", Type::kInteger, "The VM's number."})};
   static const Schema kPage = [] {

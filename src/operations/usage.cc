@@ -2,17 +2,17 @@
 
 #include <fmt/format.h>
 
-#include <future>
+#include <mutex>
 
 #include "absl/strings/str_split.h"
 #include "base/number.h"
 #include "base/status.h"
 #include "flowlog/wall_time.h"
 #include "operations/disk_queries.h"
+#include "operations/usage_sealing.h"
 #include "os/clock.h"
 #include "os/parallel.h"
-#include "store/queries.h"
-#include "usage/inventory.h"
+#include "usage/read_plan.h"
 
 namespace shardnat::operations {
 namespace {
@@ -21,81 +21,69 @@ using nlohmann::json;
 using usage::Minute;
 using usage::Period;
 
-constexpr Duration kInventoryTimeout = 2s;
 // A shard without a replica may be down for days, and must not slow every page meanwhile.
 constexpr Duration kIdleShardTimeout = 400ms;
 constexpr Duration kSumTimeout = 20s;  // A month from a disk with a cold cache.
 constexpr int kMaxReadAttemptCount = 4;
-constexpr size_t kMaxFilesPerRequest = 8192;  // Within admin::HttpLimits::body_bytes.
-// An interval is read this long after its end, because a shard that starts may have a slow clock.
-constexpr Duration kCompletionDelay = 2s;
+constexpr size_t kMaxFilesPerRequest =
+    8192;  // Within admin::HttpLimits::body_bytes, also as corrections.
 constexpr Duration kEmptyPageSearchTime = 2s;
 
-struct Listing {
-  usage::ReadPlan plan;
-  Minute first_retained_minute = 0;
-  Minute open_minute = UINT32_MAX;      // The lowest of a member.
-  Minute next_file_start = UINT32_MAX;  // See usage::Inventory.
-  std::map<ShardId, std::string> errors;
+// What one attempt to read a period works with.
+struct UsageView {
+  UsageListing listing;
+  usage::Ledger ledger;
+
+  Minute GetFirstRetainedMinute() const {
+    return std::max(listing.first_retained_minute, ledger.sealed.start);
+  }
 };
 
-absl::StatusOr<Listing> ListUsageFiles(OperatorClient& client, const store::ClusterState& state,
-                                       Period period) {
-  Listing listing;
-  usage::Inventories inventories;
-  const json body = {{"start", period.start}, {"end", period.end}};
-  std::vector<std::string> serving_shards;
-  std::vector<std::string> other_shards;
-  for (const std::string& name : client.ListKnownNodes("shard-")) {
-    ASSIGN_OR_RETURN(const ShardId shard, ParseShardId(name));
-    (HoldsReplicas(state, shard) ? serving_shards : other_shards).push_back(name);
+absl::StatusOr<UsageView> OpenView(OperatorClient& client, const store::ClusterState& state,
+                                   Period period, Duration idle_shard_timeout) {
+  if (state.intents.begin() == state.intents.end()) {
+    return MakeIncompleteUsageError({"etcd lists no shard"});
   }
-  auto other_replies = std::async(std::launch::async, [&] {
-    return client.CallNodes(other_shards, {"/v1/usage/files", body, kIdleShardTimeout});
-  });
-  NodeReplies replies =
-      client.CallNodes(serving_shards, {"/v1/usage/files", body, kInventoryTimeout});
-  replies.merge(other_replies.get());
-  for (const auto& [name, reply] : replies) {
-    ASSIGN_OR_RETURN(const ShardId shard, ParseShardId(name));
-    absl::StatusOr<usage::Inventory> inventory =
-        reply.ok() ? usage::ParseInventory(*reply) : reply.status();
-    if (!inventory.ok()) {
-      listing.errors[shard] = std::string(inventory.status().message());
-      continue;
-    }
-    listing.next_file_start = std::min(listing.next_file_start, inventory->next_file_start);
-    if (GetMembership(state, shard) != store::Membership::kRemoved) {
-      listing.first_retained_minute =
-          std::max(listing.first_retained_minute, inventory->first_retained_minute);
-      listing.open_minute = std::min(listing.open_minute, inventory->open_minute);
-    }
-    inventories[shard] = *std::move(inventory);
-  }
-  listing.plan = PlanRead(state, inventories);
-  return listing;
+  UsageView view;
+  ASSIGN_OR_RETURN(view.listing, ListUsageFiles(client, state, period, idle_shard_timeout));
+  ASSIGN_OR_RETURN(view.ledger, FetchUsageLedger(client, view.listing));
+  return view;
 }
 
-std::vector<std::string> DescribeSilentMembers(const Listing& listing) {
-  std::vector<std::string> descriptions;
-  for (const ShardId shard : listing.plan.silent_members) {
-    const auto error = listing.errors.find(shard);
-    descriptions.push_back(
-        fmt::format("{}: {}", ToString(shard),
-                    error == listing.errors.end() ? "no admin address" : error->second));
-  }
-  return descriptions;
+// Seals the minutes before `period.end`, unless that has been done.
+absl::Status SealView(OperatorClient& client, const store::ClusterState& state, Period period,
+                      UsageView& view) {
+  if (view.ledger.sealed.end >= period.end) return absl::OkStatus();
+  ASSIGN_OR_RETURN(view.ledger, SealUsage(client, state, view.listing, period.end));
+  ASSIGN_OR_RETURN(view.listing, RepeatUsageListing(client, state, view.listing, period));
+  return absl::OkStatus();
 }
 
+// The listing of `view` must cover the period of `query`.
+absl::StatusOr<usage::ReadPlan> PlanQuery(OperatorClient& client, const store::ClusterState& state,
+                                          const usage::Query& query, UsageView& view) {
+  if (const Period period = GetListingPeriod(view.ledger, query.period); period != query.period) {
+    ASSIGN_OR_RETURN(view.listing, RepeatUsageListing(client, state, view.listing, period));
+  }
+  return PlanRead(view.ledger, view.listing.inventories, query, view.listing.GetPresentMinute());
+}
+
+// The result includes the records that corrections have made zero, which count towards the limit.
 absl::StatusOr<usage::Records> ReadRecords(OperatorClient& client, const usage::ReadPlan& plan,
-                                           const usage::Query& query) {
+                                           const usage::Query& query, Minute sealed_end) {
+  json empty_request = ToJson(query);
+  empty_request.update({{"files", json::array()}, {"sealed_end", sealed_end}});
   std::vector<std::pair<ShardId, json>> requests;
-  for (const auto& [shard, names] : plan.files) {
-    for (size_t index = 0; index < names.size(); ++index) {
-      if (index % kMaxFilesPerRequest == 0) requests.emplace_back(shard, ToJson(query));
-      requests.back().second["files"].push_back(ToString(names[index]));
+  const auto add_requests = [&](const auto& entries_by_shard, const char* key, const auto& encode) {
+    for (const auto& [shard, entries] : entries_by_shard) {
+      for (size_t index = 0; index < entries.size(); ++index) {
+        if (index % kMaxFilesPerRequest == 0) requests.emplace_back(shard, empty_request);
+        requests.back().second[key].push_back(encode(entries[index]));
+      }
     }
-  }
+  };
+  add_requests(plan.files, "files", [](const auto& name) { return ToString(name); });
+  add_requests(plan.corrections, "corrections", [](const auto& entry) { return ToJson(entry); });
   std::mutex mutex;
   usage::Records records;
   RETURN_IF_ERROR(os::RunInParallel(requests.size(), [&](size_t index) {
@@ -108,69 +96,110 @@ absl::StatusOr<usage::Records> ReadRecords(OperatorClient& client, const usage::
   return records;
 }
 
-// Repeats `read` if a file or a shard has gone between its listing and its sum.
+void EraseZeroRecords(usage::Records& records) {
+  absl::erase_if(records, [](const auto& record) { return record.second == usage::Counts(); });
+}
+
+// Repeats `read` if a file has been replaced or found damaged, or the ledger has changed meanwhile.
 template <typename Read>
-auto RetryRead(const Read& read) {
+std::invoke_result_t<Read> RetryRead(const Read& read) {
   for (int attempt_count = 1;; ++attempt_count) {
     auto result = read();
     const absl::Status& status = result.status();
-    if (attempt_count == kMaxReadAttemptCount ||
-        !(absl::IsAborted(status) || absl::IsDataLoss(status))) {
-      return result;
-    }
+    if (!(absl::IsAborted(status) || absl::IsDataLoss(status))) return result;
+    if (attempt_count == kMaxReadAttemptCount) return absl::UnavailableError(status.message());
   }
 }
 
-absl::Status CheckIsComplete(const store::ClusterState& state, const Listing& listing) {
-  // A silent shard with a replica may still count. One without has stopped, and its files are
-  // copied.
-  const bool may_silent_shard_count = std::ranges::any_of(
-      listing.plan.silent_members, [&](ShardId shard) { return HoldsReplicas(state, shard); });
-  if (!may_silent_shard_count && listing.plan.gaps.empty()) return absl::OkStatus();
-  std::vector<std::string> reasons = DescribeSilentMembers(listing);
-  std::ranges::copy(listing.plan.gaps, std::back_inserter(reasons));
-  return MakeError(absl::StatusCode::kUnavailable, "the usage may be incomplete: {}",
-                   fmt::join(reasons, "; "));
-}
-
-// Reads at most a day, and skips the time after it in which no shard has a file.
+// Reads at most a day, and skips the time after it in which the ledger has no counts.
 absl::StatusOr<UsagePage> ReadPage(OperatorClient& client, const store::ClusterState& state,
                                    std::optional<TenantId> tenant, UsageCursor cursor,
                                    uint32_t limit, bool skips_expired) {
   const Minute length = cursor.interval_length;
   const auto round_down = [&](Minute minute) { return minute - minute % length; };
   const Minute start = cursor.next_key.interval_start;
-  const Minute last_end = round_down(usage::ToMinute(flowlog::ReadWallClock() - kCompletionDelay));
+  const Minute last_end = round_down(GetLastEndedMinute());
   if (start >= last_end) return UsagePage{{}, cursor, true};
   Period period = {start, std::min(last_end, start + round_down(usage::kMinutesPerDay))};
-  ASSIGN_OR_RETURN(const Listing listing, ListUsageFiles(client, state, period));
-  RETURN_IF_ERROR(CheckIsComplete(state, listing));
-  if (start < listing.first_retained_minute) {
+  ASSIGN_OR_RETURN(UsageView view, OpenView(client, state, period, kIdleShardTimeout));
+  const Minute complete_end =
+      round_down(std::max(view.listing.GetSealableEnd(), view.ledger.sealed.end));
+  if (start >= complete_end) return UsagePage{{}, cursor, true};
+  period.end = std::min(period.end, complete_end);
+  if (const absl::Status status = SealView(client, state, period, view); !status.ok()) {
+    return absl::IsAborted(status) ? status
+                                   : MakeIncompleteUsageError({std::string(status.message())});
+  }
+  if (const Minute first_retained = view.GetFirstRetainedMinute(); start < first_retained) {
     if (!skips_expired) {
       return MakeError(absl::StatusCode::kInvalidArgument,
                        "the cursor is at {}, but usage.retention_days keeps nothing before {}",
-                       FormatMinute(start), FormatMinute(listing.first_retained_minute));
+                       FormatMinute(start), FormatMinute(first_retained));
     }
     // The margin lets the caller read on before the cursor expires.
-    cursor.next_key = {round_down(listing.first_retained_minute + usage::kMinutesPerHour + length)};
+    cursor.next_key = {round_down(first_retained + usage::kMinutesPerHour + length)};
     return UsagePage{{}, cursor, false};
   }
-  const Minute complete_end = std::max(start, std::min(last_end, round_down(listing.open_minute)));
-  period.end = std::min(period.end, complete_end);
+  const usage::Query query = {period, length, tenant, false, cursor.next_key, limit + 1};
+  ASSIGN_OR_RETURN(usage::ReadPlan plan, PlanQuery(client, state, query, view));
+  if (!plan.gaps.empty()) {
+    std::ranges::copy(DescribeSilentMembers(state, view.listing), std::back_inserter(plan.gaps));
+    return MakeIncompleteUsageError(plan.gaps);
+  }
   UsagePage page = {{}, cursor};
-  ASSIGN_OR_RETURN(page.records,
-                   ReadRecords(client, listing.plan,
-                               {period, length, tenant, false, cursor.next_key, limit + 1}));
+  ASSIGN_OR_RETURN(page.records, ReadRecords(client, plan, query, view.ledger.sealed.end));
   if (page.records.size() > limit) {
     page.next_cursor.next_key = page.records.rbegin()->first;
     page.records.erase(page.next_cursor.next_key);
-    return page;
+  } else {
+    const Minute next_start = round_down(FindNextCounts(view.ledger, period.end));
+    page.next_cursor.next_key = {next_start};
+    page.is_last = next_start >= complete_end;
   }
-  const Minute next_start =
-      std::clamp(round_down(listing.next_file_start), period.end, complete_end);
-  page.next_cursor.next_key = std::max(cursor.next_key, {next_start});
-  page.is_last = next_start == complete_end;
+  EraseZeroRecords(page.records);
   return page;
+}
+
+absl::StatusOr<UsageTotals> ReadTotals(OperatorClient& client, const store::ClusterState& state,
+                                       TenantId tenant, Period period, bool lists_vms) {
+  const Minute last_end = GetLastEndedMinute();
+  ASSIGN_OR_RETURN(UsageView view, OpenView(client, state, period, kUsageListingTimeout));
+  UsageTotals totals;
+  if (period.end <= last_end) {
+    absl::Status status = SealView(client, state, period, view);
+    if (absl::IsAborted(status)) return status;
+    if (!status.ok()) totals.gaps.emplace_back(status.message());
+  }
+  const Minute first_retained = view.GetFirstRetainedMinute();
+  if (period.start != 0 && period.start < first_retained) {
+    return MakeError(absl::StatusCode::kInvalidArgument,
+                     "from is {}, but usage.retention_days keeps nothing before {}",
+                     FormatMinute(period.start), FormatMinute(first_retained));
+  }
+  period.start = std::clamp(first_retained, period.start, period.end);
+  const Minute present = std::max(view.listing.GetPresentMinute(), view.ledger.sealed.end);
+  totals.period = {period.start, std::clamp(present + 1, period.start, period.end)};
+  const usage::Query query = {period, UINT32_MAX, tenant, !lists_vms};
+  ASSIGN_OR_RETURN(const usage::ReadPlan plan, PlanQuery(client, state, query, view));
+  std::ranges::copy(plan.gaps, std::back_inserter(totals.gaps));
+  for (const ShardId shard : ListSilentMembers(state, view.listing.inventories)) {
+    totals.silent_shards.push_back(ToString(shard));
+  }
+  if (!totals.silent_shards.empty() && period.end > std::max(last_end, view.ledger.sealed.end)) {
+    totals.gaps.push_back(fmt::format(
+        "a period that ends after {} needs an answer from every shard", FormatMinute(last_end)));
+  }
+  if (!totals.gaps.empty()) {
+    std::ranges::copy(DescribeSilentMembers(state, view.listing), std::back_inserter(totals.gaps));
+  }
+  ASSIGN_OR_RETURN(usage::Records records,
+                   ReadRecords(client, plan, query, view.ledger.sealed.end));
+  EraseZeroRecords(records);
+  for (const auto& [key, counts] : records) {
+    totals.counts += counts;
+    if (lists_vms) totals.vms[key.vm] = counts;
+  }
+  return totals;
 }
 
 absl::StatusOr<flowlog::WallTime> ParseUsageTime(std::string_view text) {
@@ -213,56 +242,32 @@ json ToJson(TenantId tenant, const UsageTotals& totals) {
 absl::StatusOr<UsageTotals> SumUsage(OperatorClient& client, const store::ClusterState& state,
                                      TenantId tenant, Period period, bool lists_vms) {
   if (period.start > period.end) return absl::InvalidArgumentError("from is later than to");
-  return RetryRead([&]() -> absl::StatusOr<UsageTotals> {
-    ASSIGN_OR_RETURN(const Listing listing, ListUsageFiles(client, state, period));
-    if (period.start != 0 && period.start < listing.first_retained_minute) {
-      return MakeError(absl::StatusCode::kInvalidArgument,
-                       "from is {}, but usage.retention_days keeps nothing before {}",
-                       FormatMinute(period.start), FormatMinute(listing.first_retained_minute));
-    }
-    const Minute end =
-        std::min(period.end, std::max(usage::ToMinute(flowlog::ReadWallClock()) + 1, period.start));
-    UsageTotals totals = {
-        .period = {std::clamp(listing.first_retained_minute, period.start, end), end},
-        .gaps = listing.plan.gaps};
-    for (const ShardId shard : listing.plan.silent_members)
-      totals.silent_shards.push_back(ToString(shard));
-    if (!totals.gaps.empty())
-      std::ranges::copy(DescribeSilentMembers(listing), std::back_inserter(totals.gaps));
-    ASSIGN_OR_RETURN(
-        const usage::Records records,
-        ReadRecords(client, listing.plan, {totals.period, UINT32_MAX, tenant, !lists_vms}));
-    for (const auto& [key, counts] : records) {
-      totals.counts += counts;
-      if (lists_vms) totals.vms[key.vm] = counts;
-    }
-    return totals;
-  });
+  return RetryRead([&] { return ReadTotals(client, state, tenant, period, lists_vms); });
+}
+
+absl::Status MakeIncompleteUsageError(const std::vector<std::string>& gaps) {
+  constexpr size_t kMaxListedGapCount = 12;
+  const std::span listed = std::span(gaps).first(std::min(gaps.size(), kMaxListedGapCount));
+  return MakeError(absl::StatusCode::kUnavailable, "the usage may be incomplete: {}{}",
+                   fmt::join(listed, "; "), listed.size() < gaps.size() ? "; ..." : "");
 }
 
 absl::StatusOr<std::set<ShardId>> FindOtherUsageHolders(OperatorClient& client,
                                                         const store::ClusterState& state,
                                                         ShardId shard) {
-  const admin::Request request = {"/v1/usage/files", json{{"start", 0}, {"end", UINT32_MAX}},
-                                  kInventoryTimeout};
   std::vector<std::string> other_names = client.ListKnownNodes("shard-");
   std::erase(other_names, ToString(shard));
-  NodeReplies replies = client.CallNodes(std::vector{ToString(shard)}, request);
-  replies.merge(client.CallNodes(other_names, request));
-
-  usage::Inventories inventories;
-  bool is_usage_disabled = false;
-  for (const auto& [name, reply] : replies) {
-    ASSIGN_OR_RETURN(const ShardId id, ParseShardId(name));
-    if (absl::IsFailedPrecondition(reply.status())) {  // It has no usage.directory.
-      if (id == shard) return std::set<ShardId>();
-      is_usage_disabled = true;
-    } else if (reply.ok()) {
-      ASSIGN_OR_RETURN(inventories[id], usage::ParseInventory(*reply));
-    }
+  UsageListing listing;
+  for (const std::vector<std::string>& names : {std::vector{ToString(shard)}, other_names}) {
+    RETURN_IF_ERROR(
+        AddUsageInventories(client, state, names, {0, UINT32_MAX}, kUsageListingTimeout, listing));
   }
-  if (is_usage_disabled && inventories.empty()) return std::set<ShardId>();
-  return FindOtherHolders(state, inventories, shard);
+  for (const auto& [id, error] : listing.errors) {
+    const bool has_no_directory = absl::IsFailedPrecondition(error);
+    if (has_no_directory && (id == shard || listing.inventories.empty()))
+      return std::set<ShardId>();
+  }
+  return FindOtherHolders(state, listing.inventories, shard);
 }
 
 std::string ToString(const UsageCursor& cursor) {

@@ -23,17 +23,21 @@ struct UsageTotals {
   usage::Period period;  // Without the minutes that have expired or have not begun.
   usage::Counts counts;
   usage::Table vms;
-  std::vector<std::string> silent_shards;  // Their last seconds may be missing.
-  std::vector<std::string> gaps;           // Why more may be missing.
+  std::vector<std::string> silent_shards;
+  std::vector<std::string> gaps;  // Why counts may be missing.
 };
 
 // Without the VMs and the gaps.
 nlohmann::json ToJson(TenantId tenant, const UsageTotals& totals);
 
 // Sums the counts of `tenant`, up to the moment of the call. A `period.start` of 0 means the oldest
-// retained minute, and any other start before that is an error.
+// retained minute, and any other start before that is an error. It seals a period that has ended,
+// whose sum then never changes.
 absl::StatusOr<UsageTotals> SumUsage(OperatorClient& client, const store::ClusterState& state,
                                      TenantId tenant, usage::Period period, bool lists_vms);
+
+// The code is kUnavailable.
+absl::Status MakeIncompleteUsageError(const std::vector<std::string>& gaps);
 
 // Returns the members that would keep the counts of `shard` after its removal, or kUnavailable if
 // it may have the only copy of some.
@@ -55,7 +59,7 @@ struct UsagePage {
   bool is_last = false;  // No further interval is complete yet.
 };
 
-// Returns at most `limit` records from `cursor` on, of the intervals that can get no more counts.
+// Returns at most `limit` records from `cursor` on, of the intervals that it can seal.
 // Fails with kUnavailable if some of them may be missing. With `skips_expired`, a cursor before the
 // retention period starts there, and otherwise fails with kInvalidArgument.
 absl::StatusOr<UsagePage> FetchUsagePage(OperatorClient& client, const store::ClusterState& state,

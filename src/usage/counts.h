@@ -55,6 +55,10 @@ struct Counts {
     inbound_packets += other.inbound_packets;
     return *this;
   }
+  // Modulo 2^64, so that a sum may be negative until all its terms have been added.
+  Counts operator-() const {
+    return {-outbound_bytes, -inbound_bytes, -outbound_packets, -inbound_packets};
+  }
   bool operator==(const Counts&) const = default;
 };
 

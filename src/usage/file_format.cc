@@ -17,12 +17,6 @@ constexpr std::string_view kMagic = "SNATUSG1";
 constexpr size_t kTrailerSize = 8 + kMagic.size();
 constexpr int kRowsPerChunk = 512;
 
-uint32_t ComputeCrc32(std::string_view data) {
-  boost::crc_32_type crc;
-  crc.process_bytes(data.data(), data.size());
-  return crc.checksum();
-}
-
 void AppendMessage(const google::protobuf::MessageLite& message, std::string& content,
                    proto::Extent& extent) {
   const std::string data = message.SerializeAsString();
@@ -35,6 +29,12 @@ void AppendMessage(const google::protobuf::MessageLite& message, std::string& co
 absl::Status MakeDamageError() { return absl::DataLossError("the usage file is damaged"); }
 
 }  // namespace
+
+uint32_t ComputeCrc32(std::string_view data) {
+  boost::crc_32_type crc;
+  crc.process_bytes(data.data(), data.size());
+  return crc.checksum();
+}
 
 void FileWriter::AddTable(Period period, const Table& table) {
   proto::TableIndex table_index;

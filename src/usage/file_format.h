@@ -19,6 +19,8 @@ namespace shardnat::usage {
 
 using FileContent = std::shared_ptr<const std::string>;
 
+uint32_t ComputeCrc32(std::string_view data);
+
 class FileWriter {
  public:
   void AddTable(Period period, const Table& table);

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "base/random.h"
 #include "os/file.h"
 #include "os/testing/temporary_directory.h"
@@ -28,9 +30,23 @@ class FileStoreTest : public testing::Test {
   }
 
   static absl::StatusOr<Records> QueryAllFiles(FileStore& files, const Query& query) {
-    std::vector<FileId> ids;
-    for (const StoredFile& file : files.ListFiles()) ids.push_back(file.name.id);
-    return files.RunQuery(query, ids);
+    std::vector<FileName> names;
+    for (const StoredFile& file : files.ListFiles()) names.push_back(file.name);
+    return files.RunQuery(query, names);
+  }
+
+  void MergeFirstHour() {
+    const auto [name, content] = files_.MergeHour(kFirstHour).value();
+    ASSERT_TRUE(files_.AddSavedFile(name, content).ok());
+  }
+
+  // About 1.6 MB in a file.
+  void AddLargeMinute(Minute minute) {
+    std::vector<std::pair<VmKey, Counts>> counts(40'000);
+    for (uint64_t vm = 0; vm < counts.size(); ++vm) {
+      counts[vm] = {{TenantId{1}, VmId{~vm}}, {1, 1ULL << 55, 1ULL << 55, 1ULL << 55}};
+    }
+    recorder_.AddCounts(GetStartTime(kHourStart + minute) + 30s, counts);
   }
 
   static std::vector<std::pair<Minute, uint64_t>> ListBytesByMinute(FileStore& files) {
@@ -74,7 +90,7 @@ TEST_F(FileStoreTest, CrashBeforeTheDeletionOfReplacedFilesCountsNothingTwice) {
     AddBytes(offset, 1);
     save_versions();
   }
-  ASSERT_TRUE(files_.MergeHour(kFirstHour).ok());
+  MergeFirstHour();
   save_versions();
   EXPECT_THAT(ListPaths(), SizeIs(2));
 
@@ -99,7 +115,7 @@ TEST_F(FileStoreTest, FailedWriteLosesNothing) {
 TEST_F(FileStoreTest, EveryDamagedByteIsDetectedAndACopyRepairsIt) {
   AddBytes(1s, 5);
   ASSERT_TRUE(files_.Save().ok());
-  const auto [name, content] = *recorder_.GetUncopiedFiles().begin();
+  const auto [name, content] = files_.ReadFile(recorder_.GetUncopiedFiles().begin()->id).value();
   for (size_t index = 0; index < content->size(); ++index) {
     std::string damaged = *content;
     damaged[index] ^= 1;
@@ -115,11 +131,90 @@ TEST_F(FileStoreTest, EveryDamagedByteIsDetectedAndACopyRepairsIt) {
 TEST_F(FileStoreTest, ExpiryDeletesOnlyFilesThatHaveEnded) {
   AddBytes(1s, 1);
   AddBytes(70s, 2);
+  for (const Duration offset : {24h, 48h, 72h}) AddBytes(offset + 10s, 3);
   ASSERT_TRUE(files_.Save().ok());
-  files_.ExpireFiles(kHourStart + 1);
+  files_.ExpireFiles(kHourStart + 1, /*retention_days=*/2);
   ASSERT_TRUE(files_.Save().ok());
-  EXPECT_THAT(ListBytesByMinute(files_), ElementsAre(std::pair(1, 2)));
-  EXPECT_THAT(ListPaths(), SizeIs(1));
+  EXPECT_EQ(ListBytesByMinute(files_).at(0), (std::pair<Minute, uint64_t>(1, 2)));
+  EXPECT_THAT(ListPaths(), SizeIs(4));
+}
+
+TEST_F(FileStoreTest, ClockStepBeyondTheRetentionDeletesNothingAndCountsFollowItsCorrection) {
+  constexpr Minute kYear = 365 * kMinutesPerDay;
+  AddBytes(1s, 1);
+  AddBytes(std::chrono::minutes(kYear), 10);
+  files_.ExpireFiles(kHourStart + kYear - 2 * kMinutesPerDay, /*retention_days=*/2);
+  AddBytes(9s, 100);
+  EXPECT_THAT(ListBytesByMinute(files_), ElementsAre(std::pair(0, 101), std::pair(kYear, 10)));
+  EXPECT_EQ(recorder_.GetOpenMinute(), kHourStart);
+}
+
+TEST_F(FileStoreTest, ExpiryFreesADiskThatRefusesWrites) {
+  for (const Duration offset : {0h, 24h, 48h}) AddBytes(offset + 10s, 1);
+  ASSERT_TRUE(files_.Save().ok());
+  AddBytes(72h, 1);
+  const auto blocked_path = directory_.GetPath() / ToString(*recorder_.GetUncopiedFiles().rbegin());
+  std::filesystem::create_directory(blocked_path);
+  files_.ExpireFiles(kHourStart + 1, /*retention_days=*/2);
+  EXPECT_FALSE(files_.Save().ok());
+  std::filesystem::remove(blocked_path);
+  EXPECT_THAT(ListPaths(), SizeIs(2));
+}
+
+TEST_F(FileStoreTest, FailedDiskKeepsNoFileOfAnotherShardInMemory) {
+  AddBytes(1s, 1);
+  const FileContent content = files_.ReadFile({kSource, kRun, kHourStart}).value().second;
+  ASSERT_TRUE(files_.Save().ok());
+  std::filesystem::remove_all(directory_.GetPath());
+  const FileName name = {{ShardId{9}, kRun, kHourStart}, 1};
+  EXPECT_FALSE(files_.AddSavedFile(name, content).ok());
+  EXPECT_TRUE(files_.Lacks(name));
+  EXPECT_EQ(files_.GetUnsavedSize(), 0);
+}
+
+TEST_F(FileStoreTest, FailedDiskBoundsTheMemoryAndKeepsEveryUncopiedCount) {
+  constexpr Minute kMinuteCount = 50;
+  std::filesystem::remove(directory_.GetPath());
+  for (Minute minute = 0; minute < kMinuteCount; ++minute) AddLargeMinute(minute);
+  EXPECT_LT(files_.GetUnsavedSize(), Recorder::kMaxUnsavedSize + (2 << 20));
+  const Query sum_query = {{0, UINT32_MAX}, UINT32_MAX, TenantId{1}, /*merges_vms=*/true};
+  EXPECT_EQ(QueryAllFiles(files_, sum_query)->begin()->second.outbound_bytes,
+            kMinuteCount * 40'000);
+
+  for (const FileName& name : std::set(recorder_.GetUncopiedFiles())) recorder_.ConfirmCopy(name);
+  AddLargeMinute(kMinuteCount);
+  EXPECT_LT(files_.GetUnsavedSize(), 4 << 20);
+  EXPECT_TRUE(files_.Lacks({{kSource, kRun, kHourStart}, 1}));
+}
+
+TEST_F(FileStoreTest, VerificationFindsAChangedOrDeletedFileWithoutAQuery) {
+  for (const Duration offset : {1s, 70s, 130s}) AddBytes(offset, 1);
+  ASSERT_TRUE(files_.Save().ok() && files_.VerifyFiles(0, {}).ok());
+  const std::vector<StoredFile> files = files_.ListFiles();
+  std::filesystem::remove(directory_.GetPath() / ToString(files[0].name));
+  std::this_thread::sleep_for(20ms);  // The resolution of st_ctim.
+  std::filesystem::resize_file(directory_.GetPath() / ToString(files[1].name), 20);
+  FileStore restarted(directory_.GetPath());
+  ASSERT_TRUE(restarted.Load().ok());
+  for (FileStore* store : {&restarted, &files_}) {
+    EXPECT_TRUE(absl::IsDataLoss(store->VerifyFiles(0, {})));
+    EXPECT_TRUE(store->Lacks(files[0].name) && store->Lacks(files[1].name));
+    EXPECT_FALSE(store->Lacks(files[2].name));
+  }
+}
+
+TEST_F(FileStoreTest, ScrubFindsDamageThatLeavesTheChangeTime) {
+  for (const Duration offset : {1s, 70s, 130s}) AddBytes(offset, 1);
+  ASSERT_TRUE(files_.Save().ok());
+  const FileName name = files_.ListFiles().back().name;
+  std::filesystem::resize_file(directory_.GetPath() / ToString(name), 20);
+  ASSERT_TRUE(
+      os::WriteFileAtomically(directory_.GetPath() / "verified", std::to_string(INT64_MAX)).ok());
+  constexpr uint64_t kOneFile = 64 << 10;
+  EXPECT_TRUE(files_.VerifyFiles(kOneFile, {}).ok());
+  EXPECT_TRUE(files_.VerifyFiles(kOneFile, {}).ok());
+  EXPECT_TRUE(absl::IsDataLoss(files_.VerifyFiles(kOneFile, {})));
+  EXPECT_TRUE(files_.Lacks(name));
 }
 
 TEST_F(FileStoreTest, RandomQueriesEqualASumOverAllCounts) {
@@ -137,7 +232,8 @@ TEST_F(FileStoreTest, RandomQueriesEqualASumOverAllCounts) {
     }
     recorder_.AddCounts(GetStartTime(kHourStart + minute) + 30s, counts);
   }
-  ASSERT_TRUE(files_.MergeHour(kFirstHour).ok() && files_.Save().ok());
+  MergeFirstHour();
+  ASSERT_TRUE(files_.Save().ok());
   for (int round = 0; round < 200; ++round) {
     const Minute start = kHourStart + (round % 2 == 0 ? 0 : draw_number(90));
     Query query = {{start, start + draw_number(160)},
@@ -168,8 +264,10 @@ TEST_F(FileStoreTest, RandomQueriesEqualASumOverAllCounts) {
 
 TEST(FileNameTest, OnlyTheCanonicalFormIsAccepted) {
   EXPECT_EQ(ParseFileName("shard-3.77.30000000.hour.1.usage"), (FileName{kFirstHour, 1}));
+  EXPECT_EQ(ParseFileName("shard-3.77.30000000.hour.1.pinned"), ToPinnedName({kFirstHour, 1}));
   for (const char* text : {"shard-3.77.30000001.hour.1.usage", "shard-3.077.60.hour.1.usage",
-                           "../shard-3.77.60.hour.1.usage", "shard-3.77.60.day.1.usage", ""}) {
+                           "../shard-3.77.60.hour.1.usage", "shard-3.77.60.day.1.usage",
+                           "shard-3.77.60.hour.0.pinned", ""}) {
     EXPECT_EQ(ParseFileName(text), std::nullopt) << text;
   }
 }

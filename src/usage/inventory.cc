@@ -15,11 +15,15 @@ struct Copy {
   StoredFile file;
   ShardId holder{};
 
-  // Prefers the source among equal copies, which spreads the reads evenly.
   auto GetRank() const {
     return std::tuple(file.name.version, !file.is_damaged, holder == file.name.id.shard);
   }
 };
+
+// Pinned files have keys of their own, because a reader of 0.7.0 refuses their names.
+std::string GetListKey(bool is_pinned, bool is_damaged) {
+  return fmt::format("{}{}files", is_damaged ? "damaged_" : "", is_pinned ? "pinned_" : "");
+}
 
 // Returns a shard that has answered, and holds all that `source` has copied.
 std::optional<ShardId> FindCompleteHolder(const store::ClusterState& state,
@@ -67,9 +71,12 @@ nlohmann::json ToJson(const Inventory& inventory) {
                          {"synchronized_sources", inventory.synchronized_sources},
                          {"open_minute", inventory.open_minute},
                          {"first_retained_minute", inventory.first_retained_minute},
-                         {"next_file_start", inventory.next_file_start}};
+                         {"next_file_start", inventory.next_file_start},
+                         {"ledger_sequence", inventory.ledger_sequence},
+                         {"retention_length", inventory.retention_length}};
+  if (inventory.incarnation) json["incarnation"] = *inventory.incarnation;
   for (const StoredFile& file : inventory.files) {
-    json[file.is_damaged ? "damaged_files" : "files"].push_back(ToString(file.name));
+    json[GetListKey(file.name.id.IsPinned(), file.is_damaged)].push_back(ToString(file.name));
   }
   return json;
 }
@@ -80,11 +87,17 @@ absl::StatusOr<Inventory> ParseInventory(const nlohmann::json& json) try {
                          json.at("open_minute"),
                          json.at("first_retained_minute"),
                          json.at("next_file_start")};
-  for (const bool is_damaged : {false, true}) {
-    for (const nlohmann::json& text : json.at(is_damaged ? "damaged_files" : "files")) {
-      const std::optional<FileName> name = ParseFileName(text.get_ref<const std::string&>());
-      if (!name) return MakeInvalidArgument("{:.100} is not the name of a usage file", text.dump());
-      inventory.files.push_back({*name, is_damaged});
+  if (json.contains("incarnation")) inventory.incarnation = json["incarnation"].get<Incarnation>();
+  inventory.ledger_sequence = json.value("ledger_sequence", uint64_t{0});
+  inventory.retention_length = json.value("retention_length", Minute{0});
+  for (const bool is_pinned : {false, true}) {
+    for (const bool is_damaged : {false, true}) {
+      const auto list = json.find(GetListKey(is_pinned, is_damaged));
+      if (list == json.end()) continue;
+      for (const nlohmann::json& text : *list) {
+        ASSIGN_OR_RETURN(const FileName name, ReadFileName(text));
+        inventory.files.push_back({name, is_damaged});
+      }
     }
   }
   return inventory;
@@ -92,34 +105,46 @@ absl::StatusOr<Inventory> ParseInventory(const nlohmann::json& json) try {
   return MakeInvalidArgument("malformed inventory: {}", error.what());
 }
 
-ReadPlan PlanRead(const store::ClusterState& state, const Inventories& inventories) {
+HolderIndex IndexHolders(const Inventories& inventories) {
+  HolderIndex holders;
+  for (const auto& [holder, inventory] : inventories) {
+    for (const StoredFile& file : inventory.files) {
+      if (!file.is_damaged) holders[file.name].push_back(holder);
+    }
+  }
+  return holders;
+}
+
+std::vector<FileName> ListLatestFiles(const Inventories& inventories) {
   absl::btree_map<FileId, Copy> best_copies;
   for (const auto& [holder, inventory] : inventories) AddBestCopies(holder, inventory, best_copies);
-  ReadPlan plan;
+  std::vector<FileName> names;
   for (const auto& [id, copy] : best_copies) {
     if (id.is_minute && best_copies.contains(id.GetHourFile())) continue;
-    if (copy.file.is_damaged) {
-      plan.gaps.push_back(fmt::format("{} is damaged on {}, and no other copy answers",
-                                      ToString(copy.file.name), ToString(copy.holder)));
-    } else {
-      plan.files[copy.holder].push_back(copy.file.name);
-    }
+    if (!id.IsPinned()) names.push_back(copy.file.name);
   }
-  for (auto& [holder, names] : plan.files) {
-    std::ranges::sort(names, {}, [](const FileName& name) { return name.id.start; });
-  }
+  return names;
+}
+
+std::vector<ShardId> ListSilentMembers(const store::ClusterState& state,
+                                       const Inventories& inventories) {
+  std::vector<ShardId> members;
   for (const auto& [shard, intent] : state.intents) {
     if (intent.membership != store::Membership::kRemoved && !inventories.contains(shard)) {
-      plan.silent_members.push_back(shard);
+      members.push_back(shard);
     }
   }
-  if (plan.silent_members.empty()) return plan;
+  return members;
+}
+
+std::vector<ShardId> ListUncoveredSources(const store::ClusterState& state,
+                                          const Inventories& inventories) {
+  std::vector<ShardId> sources;
+  if (ListSilentMembers(state, inventories).empty()) return sources;
   for (const auto& [source, intent] : state.intents) {
-    if (FindCompleteHolder(state, inventories, source)) continue;
-    plan.gaps.push_back(
-        fmt::format("no shard that answers is known to have all counts of {}", ToString(source)));
+    if (!FindCompleteHolder(state, inventories, source)) sources.push_back(source);
   }
-  return plan;
+  return sources;
 }
 
 absl::StatusOr<std::set<ShardId>> FindOtherHolders(const store::ClusterState& state,
@@ -144,7 +169,8 @@ absl::StatusOr<std::set<ShardId>> FindOtherHolders(const store::ClusterState& st
   for (const auto& [name, is_damaged] : inventories.at(shard).files) {
     if (is_damaged || name.id.GetPeriod().end <= first_retained_minute) continue;
     std::optional<ShardId> holder = find_holder(name.id, name.version);
-    if (!holder && name.id.is_minute) holder = find_holder(name.id.GetHourFile(), 0);
+    if (!holder && name.id.is_minute && !name.id.IsPinned())
+      holder = find_holder(name.id.GetHourFile(), 0);
     if (!holder) {
       return MakeError(absl::StatusCode::kUnavailable, "no other member that answers has {}",
                        ToString(name));

@@ -1,6 +1,6 @@
 #pragma once
 
-// What the shards hold, and which of them a query must ask for which file.
+// What the shards hold.
 
 #include <map>
 #include <set>
@@ -19,6 +19,12 @@ struct Inventory {
   Minute open_minute = 0;
   Minute first_retained_minute = 0;
   Minute next_file_start = UINT32_MAX;  // The first minute after the period that a file covers.
+  // A shard of 0.7.0 reports none of these three.
+  std::optional<Incarnation> incarnation;  // Of the files that the shard writes now.
+  uint64_t ledger_sequence = 0;
+  Minute retention_length = 0;
+
+  bool SupportsLedger() const { return incarnation.has_value(); }
 };
 
 nlohmann::json ToJson(const Inventory& inventory);
@@ -27,15 +33,18 @@ absl::StatusOr<Inventory> ParseInventory(const nlohmann::json& json);
 // Of the shards that have answered.
 using Inventories = std::map<ShardId, Inventory>;
 
-struct ReadPlan {
-  // Every count that a shard holds is in exactly one of these, which are in the order of time.
-  std::map<ShardId, std::vector<FileName>> files;
-  std::vector<ShardId> silent_members;
-  // Why counts may be missing, other than the last seconds of a silent shard.
-  std::vector<std::string> gaps;
-};
+// The shards with an undamaged copy of each name.
+using HolderIndex = absl::btree_map<FileName, std::vector<ShardId>>;
+HolderIndex IndexHolders(const Inventories& inventories);
 
-ReadPlan PlanRead(const store::ClusterState& state, const Inventories& inventories);
+// The highest version of each file, even if it is damaged. Omits pinned and replaced files.
+std::vector<FileName> ListLatestFiles(const Inventories& inventories);
+
+std::vector<ShardId> ListSilentMembers(const store::ClusterState& state,
+                                       const Inventories& inventories);
+// The shards of which more than the last seconds may be on silent members only.
+std::vector<ShardId> ListUncoveredSources(const store::ClusterState& state,
+                                          const Inventories& inventories);
 
 // Returns other members that together hold every count that `shard` holds or, if it has not
 // answered, must hold. Fails with kUnavailable if some count may be on `shard` alone. The inventory

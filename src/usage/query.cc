@@ -15,6 +15,8 @@ bool AddRecord(const Query& query, RecordKey key, const Counts& counts, Records&
   return true;
 }
 
+}  // namespace
+
 Minute GetIntervalStart(const Query& query, Minute minute) {
   return minute - (minute - query.period.start) % query.interval_length;
 }
@@ -23,8 +25,6 @@ bool IsWithinOneInterval(const Query& query, Period period) {
   return query.period.Contains(period) &&
          GetIntervalStart(query, period.start) == GetIntervalStart(query, period.end - 1);
 }
-
-}  // namespace
 
 nlohmann::json ToJson(const Query& query) {
   const RecordKey& key = query.first_key;
@@ -51,6 +51,16 @@ absl::StatusOr<Query> ParseQuery(const nlohmann::json& json) {
   return query;
 }
 
+nlohmann::json ToJson(const Correction& correction) {
+  return {ToString(correction.file), correction.period.start, correction.period.end,
+          correction.interval_start, correction.is_negative};
+}
+
+absl::StatusOr<Correction> ParseCorrection(const nlohmann::json& json) {
+  ASSIGN_OR_RETURN(const FileName name, ReadFileName(json.at(0)));
+  return Correction{name, {json.at(1), json.at(2)}, json.at(3), json.at(4)};
+}
+
 absl::Status AddFileRecords(const Query& query, const FileReader& file, Records& records) {
   const std::vector<Period> periods = file.ListTables();
   const auto is_sum = [](Period period) { return period.end - period.start > 1; };
@@ -70,6 +80,23 @@ absl::Status AddFileRecords(const Query& query, const FileReader& file, Records&
       if (query.merges_vms) key.vm = {};
       return AddRecord(query, {interval_start, key}, counts, records);
     }));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status AddCorrection(const Query& query, const Correction& correction, const FileReader& file,
+                           Records& records) {
+  const RecordKey first_key = std::max(query.first_key, {correction.interval_start});
+  if (first_key.interval_start != correction.interval_start) return absl::OkStatus();
+  Query file_query = query;
+  file_query.period = correction.period;
+  file_query.interval_length = UINT32_MAX;
+  file_query.first_key = {correction.period.start, first_key.vm};
+  Records file_records;
+  RETURN_IF_ERROR(AddFileRecords(file_query, file, file_records));
+  for (const auto& [key, counts] : file_records) {
+    const Counts term = correction.is_negative ? -counts : counts;
+    if (!AddRecord(query, {correction.interval_start, key.vm}, term, records)) break;
   }
   return absl::OkStatus();
 }

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "usage/file_format.h"
+#include "usage/file_name.h"
 
 namespace shardnat::usage {
 
@@ -31,12 +32,29 @@ struct Query {
   uint32_t limit = UINT32_MAX;
 };
 
+// Adds the counts of `period` in `file` to one interval of a query, or subtracts them. A record of
+// the sum can then be zero.
+struct Correction {
+  FileName file;
+  Period period;
+  Minute interval_start = 0;
+  bool is_negative = false;
+};
+
+// `minute` must not precede `query.period`.
+Minute GetIntervalStart(const Query& query, Minute minute);
+bool IsWithinOneInterval(const Query& query, Period period);
+
 nlohmann::json ToJson(const Query& query);
-// May let nlohmann::json exceptions escape.
+nlohmann::json ToJson(const Correction& correction);
+// These may let nlohmann::json exceptions escape.
 absl::StatusOr<Query> ParseQuery(const nlohmann::json& json);
+absl::StatusOr<Correction> ParseCorrection(const nlohmann::json& json);
 
 // Adds what `file` contributes to `query`.
 absl::Status AddFileRecords(const Query& query, const FileReader& file, Records& records);
+absl::Status AddCorrection(const Query& query, const Correction& correction, const FileReader& file,
+                           Records& records);
 
 // The text is base64.
 std::string EncodeRecords(const Records& records);

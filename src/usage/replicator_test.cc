@@ -5,7 +5,7 @@
 #include "admin/client.h"
 #include "os/testing/temporary_directory.h"
 #include "usage/holders.h"
-#include "usage/inventory.h"
+#include "usage/read_plan.h"
 #include "usage/recorder.h"
 
 namespace shardnat::usage {
@@ -18,12 +18,13 @@ constexpr ShardId kOrigin{0};
 class ReplicatorTest : public testing::Test {
  protected:
   struct Shard {
-    Shard(ShardId id, const Replicator::StateGetter& get_state)
-        : replicator(id, files, *channel, get_state) {}
+    Shard(ShardId id, uint64_t process_id, const Replicator::StateGetter& get_state)
+        : replicator(id, process_id, files, ledger, *channel, get_state) {}
     ~Shard() { channel.reset(); }
 
     const os::TemporaryDirectory directory;
     FileStore files{directory.GetPath()};
+    LedgerCopy ledger{directory.GetPath()};
     std::optional<PeerChannel> channel{std::in_place, wire::KeyRing{{1}}};
     Replicator replicator;
   };
@@ -37,7 +38,8 @@ class ReplicatorTest : public testing::Test {
     shards_.erase(id);
     Shard& shard =
         shards_
-            .try_emplace(id, id, [this] { return std::make_shared<store::ClusterState>(state_); })
+            .try_emplace(id, id, ++process_count_,
+                         [this] { return std::make_shared<store::ClusterState>(state_); })
             .first->second;
     const auto port = shard.channel->Listen(
         {kLoopback, 0}, std::bind_front(&Replicator::HandleRequest, &shard.replicator));
@@ -52,7 +54,8 @@ class ReplicatorTest : public testing::Test {
     Recorder recorder(kOrigin, 1, GetStartTime(minute), shard.files);
     const std::pair<VmKey, Counts> entry = {{}, {1}};
     recorder.AddCounts(GetStartTime(minute), {&entry, 1});
-    const auto& [name, content] = *recorder.GetUncopiedFiles().begin();
+    const auto [name, content] =
+        shard.files.ReadFile(recorder.GetUncopiedFiles().begin()->id).value();
     return shard.replicator.PushFile(now_, name, content);
   }
 
@@ -77,23 +80,36 @@ class ReplicatorTest : public testing::Test {
 
   // Returns nothing if there may be gaps.
   std::optional<uint64_t> SumBytes() {
-    const ReadPlan plan = PlanRead(state_, ListInventories());
+    const Inventories inventories = ListInventories();
+    const ReadPlan plan =
+        PlanRead({}, inventories, {{0, UINT32_MAX}}, kFirstMinute + kMinutesPerHour);
     uint64_t sum = 0;
     for (const auto& [holder, names] : plan.files) {
       for (const FileName& name : names) {
         const Records records =
-            shards_.at(holder).files.RunQuery({{0, UINT32_MAX}}, {&name.id, 1}).value();
+            shards_.at(holder).files.RunQuery({{0, UINT32_MAX}}, {&name, 1}).value();
         for (const auto& [key, counts] : records) sum += counts.outbound_bytes;
       }
     }
-    return plan.gaps.empty() ? std::optional(sum) : std::nullopt;
+    const bool is_complete = plan.gaps.empty() && ListUncoveredSources(state_, inventories).empty();
+    return is_complete ? std::optional(sum) : std::nullopt;
   }
+
+  void MergeFirstHour() {
+    FileStore& files = shards_.at(kOrigin).files;
+    const auto [name, content] = files.MergeHour({kOrigin, 1, kFirstMinute, false}).value();
+    files.Add(name, content);
+  }
+
+  bool IsCatchingUp(ShardId id) { return shards_.at(id).replicator.IsCatchingUp(now_); }
+  void PullOnce(ShardId id) { shards_.at(id).replicator.PullFiles(now_, 0, {}); }
 
   ShardId GetPartner() const { return SelectHolders(state_, kOrigin).at(1); }
 
   store::ClusterState state_;
   std::map<ShardId, Shard> shards_;
   Time now_;
+  uint64_t process_count_ = 0;
 };
 
 TEST_F(ReplicatorTest, SecondCopyIsInAnotherFailureDomain) {
@@ -146,7 +162,7 @@ TEST_F(ReplicatorTest, SilentShardCanBeRemovedOnlyIfItsPartnerHasComparedTheirFi
 
 TEST_F(ReplicatorTest, FileOfAnHourReplacesItsMinutesButNotTheReverse) {
   ASSERT_TRUE(PushMinute(kFirstMinute).ok());
-  ASSERT_TRUE(shards_.at(kOrigin).files.MergeHour({kOrigin, 1, kFirstMinute, false}).ok());
+  MergeFirstHour();
   EXPECT_TRUE(CanRemove(GetPartner()));
   EXPECT_FALSE(CanRemove(kOrigin));
 }
@@ -171,11 +187,61 @@ TEST_F(ReplicatorTest, AnotherShardTakesThePushWhileThePartnerIsDown) {
 
 TEST_F(ReplicatorTest, HourAndItsMinutesOnAnotherShardCountOnce) {
   ASSERT_TRUE(PushMinute(kFirstMinute).ok() && PushMinute(kFirstMinute + 1).ok());
-  ASSERT_TRUE(shards_.at(kOrigin).files.MergeHour({kOrigin, 1, kFirstMinute, false}).ok());
+  MergeFirstHour();
   EXPECT_EQ(SumBytes(), 2);
   PullEverywhere();
   EXPECT_EQ(shards_.at(GetPartner()).files.ListFiles().size(), 1);
   EXPECT_EQ(SumBytes(), 2);
+}
+
+TEST_F(ReplicatorTest, NewDiskIsCaughtUpOnlyAfterEveryMemberHasAnswered) {
+  const ShardId partner = GetPartner();
+  shards_.erase(partner);
+  ASSERT_TRUE(PushMinute(kFirstMinute).ok());
+  StartEmptyShard(partner);
+  StartEmptyShard(kOrigin);
+  EXPECT_TRUE(IsCatchingUp(kOrigin));
+  PeerChannel& substitute_channel = *shards_.at(RankHolders(state_, kOrigin).at(2)).channel;
+  substitute_channel.SetKeys({{2}});
+  PullEverywhere();
+  EXPECT_TRUE(IsCatchingUp(kOrigin));
+  substitute_channel.SetKeys({{1}});
+  now_ += 2s;
+  PullOnce(kOrigin);
+  EXPECT_FALSE(IsCatchingUp(kOrigin));
+  EXPECT_EQ(shards_.at(kOrigin).files.ListFiles().size(), 1);
+}
+
+TEST_F(ReplicatorTest, PartnerIsNotCaughtUpUntilItHasTheFilesOfAReturnedDisk) {
+  StartEmptyShard(kOrigin);
+  shards_.at(kOrigin).channel->SetKeys({{2}});
+  ASSERT_FALSE(PushMinute(kFirstMinute).ok());
+  shards_.at(kOrigin).channel->SetKeys({{1}});
+  PullOnce(kOrigin);
+  EXPECT_FALSE(IsCatchingUp(kOrigin));
+  EXPECT_TRUE(IsCatchingUp(GetPartner()));
+  PullOnce(GetPartner());
+  EXPECT_FALSE(IsCatchingUp(GetPartner()));
+  EXPECT_EQ(shards_.at(GetPartner()).files.ListFiles().size(), 1);
+}
+
+TEST_F(ReplicatorTest, NewHolderIsCatchingUpAsSoonAsAShardIsRemoved) {
+  const ShardId new_holder = RankHolders(state_, kOrigin).at(2);
+  EXPECT_FALSE(IsCatchingUp(new_holder));
+  state_.intents.Put({{.id = GetPartner(), .membership = store::Membership::kRemoved}});
+  ASSERT_EQ(GetPartner(), new_holder);
+  EXPECT_TRUE(IsCatchingUp(new_holder));
+}
+
+TEST_F(ReplicatorTest, NewDiskGetsTheLedgerAndThePinnedFiles) {
+  ASSERT_TRUE(PushMinute(kFirstMinute).ok());
+  const FileName name = {{kOrigin, 1, kFirstMinute}, 1};
+  Shard& partner = shards_.at(GetPartner());
+  ASSERT_TRUE(partner.files.PinFile(name).ok() && partner.ledger.Store(EncodeLedger({7})).ok());
+  StartEmptyShard(kOrigin);
+  PullOnce(kOrigin);
+  EXPECT_FALSE(shards_.at(kOrigin).files.Lacks(ToPinnedName(name)));
+  EXPECT_EQ(shards_.at(kOrigin).ledger.GetSequence(), 7);
 }
 
 TEST_F(ReplicatorTest, ShardsNeedACommonKey) {

@@ -9,6 +9,11 @@ namespace shardnat::usage {
 namespace {
 
 constexpr Duration kMaintenanceInterval = 1s;
+constexpr Duration kPullCheckInterval = 100ms;
+constexpr Duration kMergeInterval = 10s;
+constexpr Duration kVerificationInterval = 2s;
+// Per verification. 170 GB take a day.
+constexpr uint64_t kScrubSize = 4 << 20;
 
 WallTime ReadWallClock() { return std::chrono::system_clock::now(); }
 
@@ -34,10 +39,12 @@ UsageService::UsageService(Options options, EventSink& events)
     : options_(std::move(options)),
       events_(events),
       files_(options_.settings.directory),
+      ledger_(options_.settings.directory),
       recorder_(options_.shard, options_.incarnation, ReadWallClock(), files_),
       open_minute_(recorder_.GetOpenMinute()),
       channel_(std::in_place, options_.cluster_keys),
-      replicator_(options_.shard, files_, *channel_, options_.get_state) {}
+      replicator_(options_.shard, options_.incarnation, files_, ledger_, *channel_,
+                  options_.get_state) {}
 
 absl::StatusOr<std::unique_ptr<UsageService>> UsageService::Start(Options options,
                                                                   Endpoint endpoint,
@@ -61,12 +68,15 @@ absl::StatusOr<std::unique_ptr<UsageService>> UsageService::Start(Options option
   }));
   service.threads_.push_back(StartPeriodicThread(kCollectionInterval, [&service](const auto&) {
     service.CollectCounts();
-    service.PushFiles();
+    service.PushFiles().IgnoreError();
   }));
-  service.threads_.push_back(StartPeriodicThread(kMaintenanceInterval, [&service](
-                                                                           const auto& stop_token) {
-    if (!service.LoadFiles().ok()) return;
+  service.threads_.push_back(StartPeriodicThread(
+      kVerificationInterval, std::bind_front(&UsageService::VerifyFiles, &service)));
+  service.threads_.push_back(StartPeriodicThread(kPullCheckInterval, [&service](
+                                                                         const auto& stop_token) {
+    if (!service.is_loaded_) return;
     service.replicator_.PullFiles(os::ReadClock(), service.GetFirstRetainedMinute(), stop_token);
+    service.MergeHours(stop_token);
   }));
   return result;
 }
@@ -77,7 +87,7 @@ UsageService::~UsageService() {
     for (std::jthread& thread : threads_) thread.request_stop();
     UpdateStatus(disk_status_, files_.Save(), "usage_disk");
     threads_.clear();
-    PushFiles();
+    PushFiles().IgnoreError();
   }
   channel_.reset();  // Its handlers use `replicator_`.
 }
@@ -89,44 +99,79 @@ void UsageService::CollectCounts() {
   open_minute_ = recorder_.GetOpenMinute();
 }
 
-void UsageService::PushFiles() {
+absl::Status UsageService::PushFiles() {
+  const std::lock_guard push_lock(push_mutex_);
   std::unique_lock lock(recorder_mutex_);
-  const std::map<FileName, FileContent> uncopied_files = recorder_.GetUncopiedFiles();
+  const std::set<FileName> uncopied_files = recorder_.GetUncopiedFiles();
   lock.unlock();
-  for (const auto& [name, content] : uncopied_files) {
-    const absl::Status status = replicator_.PushFile(os::ReadClock(), name, content);
-    UpdateStatus(copy_status_, status, "usage_copy");
-    if (!status.ok()) return;
+  for (FileName name : uncopied_files) {
+    // The store reports a damaged file, which no repetition would copy.
+    if (const auto file = files_.ReadFile(name.id); file.ok()) {
+      name = file->first;
+      const absl::Status status = replicator_.PushFile(os::ReadClock(), name, file->second);
+      UpdateStatus(copy_status_, status, "usage_copy");
+      RETURN_IF_ERROR(status);
+    } else if (absl::IsResourceExhausted(file.status())) {
+      return file.status();
+    }
     const std::lock_guard confirmation_lock(recorder_mutex_);
     recorder_.ConfirmCopy(name);
   }
   const std::lock_guard status_lock(status_mutex_);
   copy_time_ = os::ReadClock();
+  return absl::OkStatus();
 }
 
 absl::Status UsageService::LoadFiles() {
-  if (!is_loaded_) RETURN_IF_ERROR(files_.Load());
+  if (is_loaded_) return absl::OkStatus();
+  RETURN_IF_ERROR(files_.Load());
+  ledger_.Load();
   is_loaded_ = true;
   return absl::OkStatus();
 }
 
 absl::Status UsageService::MaintainFiles() {
   RETURN_IF_ERROR(LoadFiles());
-  const Minute open_minute = open_minute_;
+  files_.ExpireFiles(GetFirstRetainedMinute(), options_.settings.retention_days);
+  return files_.Save();
+}
+
+void UsageService::VerifyFiles(const std::stop_token& stop_token) {
+  if (!LoadFiles().ok()) return;
+  const absl::Status status = files_.VerifyFiles(kScrubSize, stop_token);
+  if (absl::IsDataLoss(status)) {
+    events_.ReportEvent(
+        {Event::Severity::kWarning, "usage_file_damaged", std::string(status.message())});
+    replicator_.RepeatComparisons();
+  }
+  if (!absl::IsCancelled(status)) is_verified_ = true;
+}
+
+void UsageService::MergeHours(const std::stop_token& stop_token) {
+  if (os::ReadClock() < next_merge_time_) return;
+  next_merge_time_ = os::ReadClock() + kMergeInterval;
+  std::unique_lock lock(recorder_mutex_);
+  // The minutes of an earlier writer stay: another shard may have a later version of its last.
+  const WriterId writer = {options_.shard, recorder_.GetIncarnation()};
+  const Minute end = recorder_.GetFirstUncopiedMinute();
+  lock.unlock();
   std::set<FileId> ended_hours;
-  // The minutes of an earlier process stay: another shard may have a later version of its last.
-  for (const StoredFile& file :
-       files_.ListFiles({0, open_minute - open_minute % kMinutesPerHour})) {
+  for (const StoredFile& file : files_.ListFiles({0, end - end % kMinutesPerHour})) {
     const FileId& id = file.name.id;
-    if (id.is_minute && id.shard == options_.shard && id.incarnation == options_.incarnation) {
+    if (id.is_minute && !id.IsPinned() && id.GetWriter() == writer) {
       ended_hours.insert(id.GetHourFile());
     }
   }
-  absl::Status status;
-  for (const FileId& hour : ended_hours) status.Update(files_.MergeHour(hour));
-  files_.ExpireFiles(GetFirstRetainedMinute());
-  status.Update(files_.Save());
-  return status;
+  for (const FileId& id : ended_hours) {
+    if (stop_token.stop_requested()) return;
+    // The ledger may name the hour as soon as it appears, so it gets its copy first. After a
+    // failure the minutes stay, and the pushes and saves of later ones report the cause.
+    const auto hour = files_.MergeHour(id);
+    if (hour.ok() && !(replicator_.PushFile(os::ReadClock(), hour->first, hour->second).ok() &&
+                       files_.AddSavedFile(hour->first, hour->second).ok())) {
+      return;
+    }
+  }
 }
 
 Minute UsageService::GetFirstRetainedMinute() const {
@@ -149,13 +194,15 @@ void UsageService::UpdateStatus(absl::Status& previous, const absl::Status& stat
           : Event{Event::Severity::kWarning, name + "_failed", std::string(status.message())});
 }
 
-ServiceStatus UsageService::GetStatus() const {
+ServiceStatus UsageService::GetStatus() {
+  // In this order, damage that a verification finds cannot go unreported.
+  const bool is_catching_up = !is_verified_ || replicator_.IsCatchingUp(os::ReadClock());
   const std::vector<StoredFile> files = files_.ListFiles();
   const std::lock_guard lock(status_mutex_);
   // One failed push is normal when a shard crashes.
   const bool has_copy_failed = os::ReadClock() - copy_time_ > 2 * kCollectionInterval;
-  return {disk_status_, has_copy_failed ? copy_status_ : absl::OkStatus(),
-          replicator_.IsCatchingUp(os::ReadClock()), files.size(),
+  return {disk_status_, has_copy_failed ? copy_status_ : absl::OkStatus(), is_catching_up,
+          files.size(),
           static_cast<size_t>(std::ranges::count(files, true, &StoredFile::is_damaged))};
 }
 
@@ -163,12 +210,13 @@ absl::StatusOr<Inventory> UsageService::GetInventory(Period period) {
   RETURN_IF_ERROR(CheckIsLoaded());
   if (period.end > open_minute_) CollectCounts();
   Inventory inventory = {.synchronized_sources = replicator_.GetSynchronizedSources(),
-                         .first_retained_minute = GetFirstRetainedMinute()};
+                         .first_retained_minute = GetFirstRetainedMinute(),
+                         .ledger_sequence = ledger_.GetSequence(),
+                         .retention_length = options_.settings.retention_days * kMinutesPerDay};
   {
     const std::lock_guard lock(recorder_mutex_);
-    const auto& uncopied_files = recorder_.GetUncopiedFiles();
-    inventory.open_minute =
-        uncopied_files.empty() ? recorder_.GetOpenMinute() : uncopied_files.begin()->first.id.start;
+    inventory.open_minute = recorder_.GetFirstUncopiedMinute();
+    inventory.incarnation = recorder_.GetIncarnation();
   }
   for (const StoredFile& file : files_.ListFiles({period.start, UINT32_MAX})) {
     const Period file_period = file.name.id.GetPeriod();
@@ -178,6 +226,34 @@ absl::StatusOr<Inventory> UsageService::GetInventory(Period period) {
         std::min(inventory.next_file_start, std::max(file_period.start, period.end));
   }
   return inventory;
+}
+
+absl::StatusOr<Records> UsageService::RunQuery(const Query& query, std::span<const FileName> names,
+                                               std::span<const Correction> corrections,
+                                               Minute sealed_end) {
+  ASSIGN_OR_RETURN(Records records, files_.RunQuery(query, names, corrections, sealed_end));
+  const absl::Status save_status = files_.Save();
+  std::unique_lock lock(recorder_mutex_);
+  const bool has_uncopied_counts = std::ranges::any_of(
+      recorder_.GetUncopiedFiles(),
+      [&](const FileName& name) { return name.id.GetPeriod().Overlaps(query.period); });
+  lock.unlock();
+  if (!has_uncopied_counts || PushFiles().ok() || save_status.ok()) return records;
+  return MakeError(absl::StatusCode::kUnavailable, "it can neither save nor copy its usage: {}",
+                   std::string(save_status.message()));
+}
+
+absl::Status UsageService::PinFile(const FileName& name, bool needs_copy) {
+  RETURN_IF_ERROR(files_.PinFile(name));
+  if (!needs_copy) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const auto file, files_.ReadFile(ToPinnedName(name).id));
+  replicator_.PushFile(os::ReadClock(), file.first, file.second).IgnoreError();  // Pulls follow.
+  return absl::OkStatus();
+}
+
+absl::Status UsageService::StoreLedger(std::string text) {
+  RETURN_IF_ERROR(CheckIsLoaded());
+  return ledger_.Store(std::move(text));
 }
 
 }  // namespace shardnat::usage

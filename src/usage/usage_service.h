@@ -14,15 +14,15 @@ namespace shardnat::usage {
 
 struct ServiceStatus {
   absl::Status disk_status;
-  absl::Status copy_status;  // An error if pushes keep failing.
-  bool is_catching_up = false;
+  absl::Status copy_status;     // An error if pushes keep failing.
+  bool is_catching_up = false;  // It may lack a file that it must hold, or has yet to verify one.
   size_t file_count = 0;
   size_t damaged_file_count = 0;
 };
 
 // A shard's usage. One thread collects the counts and pushes them to another shard, one writes the
-// disk, and one pulls, so that neither a stalled disk nor a silent peer delays the other copy.
-// Thread-safe.
+// disk, one verifies it, and one pulls and merges, so that neither a stalled disk nor a silent peer
+// delays the other copy. Thread-safe.
 class UsageService {
  public:
   // A crash loses this much, and the time of a push.
@@ -45,21 +45,27 @@ class UsageService {
   ~UsageService();
 
   void SetKeys(wire::KeyRing keys) { channel_->SetKeys(std::move(keys)); }
-  ServiceStatus GetStatus() const;
+  ServiceStatus GetStatus();
   // Includes the counts up to now.
   absl::StatusOr<Inventory> GetInventory(Period period);
-  // Blocks on the disk.
-  absl::StatusOr<Records> RunQuery(const Query& query, std::span<const FileId> ids) {
-    return files_.RunQuery(query, ids);
-  }
+  // These block on the disk.
+  // See FileStore::RunQuery(). Saves and copies the counts before it returns them.
+  absl::StatusOr<Records> RunQuery(const Query& query, std::span<const FileName> names,
+                                   std::span<const Correction> corrections, Minute sealed_end);
+  // See FileStore::PinFile(). With `needs_copy`, also tries to copy the pinned file.
+  absl::Status PinFile(const FileName& name, bool needs_copy);
+  absl::Status StoreLedger(std::string text);
+  std::string GetLedger() const { return ledger_.GetText(); }
 
  private:
   UsageService(Options options, EventSink& events);
 
   void CollectCounts();
-  void PushFiles();
+  absl::Status PushFiles();
   absl::Status LoadFiles();
   absl::Status MaintainFiles();
+  void VerifyFiles(const std::stop_token& stop_token);
+  void MergeHours(const std::stop_token& stop_token);
   Minute GetFirstRetainedMinute() const;
   absl::Status CheckIsLoaded() const;
   // Raises an event if `status` differs from `previous`, which is guarded by `status_mutex_`.
@@ -68,7 +74,11 @@ class UsageService {
   const Options options_;
   EventSink& events_;
   FileStore files_;
+  LedgerCopy ledger_;
   std::atomic<bool> is_loaded_ = false;
+  std::atomic<bool> is_verified_ = false;  // Whether every loaded file has been verified.
+  std::mutex push_mutex_;                  // Serializes PushFiles().
+  Time next_merge_time_;                   // Only for the pulling thread.
   std::mutex recorder_mutex_;
   Recorder recorder_;                // Guarded by recorder_mutex_.
   std::atomic<Minute> open_minute_;  // A copy of Recorder::GetOpenMinute().

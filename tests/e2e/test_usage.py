@@ -42,6 +42,15 @@ def read_usage(cluster, tenant, *options):
     return select_counts(cluster.run_json("tenant", "usage", tenant, *options))
 
 
+def read_incomplete_usage(cluster, silent_shard):
+    """Returns the counts of tenant 1 until now, which cannot be known to be complete."""
+    result = cluster.run("tenant", "usage", 1, "--json", check=False)
+    assert result.returncode == 1 and "the usage may be incomplete" in result.stderr
+    usage = json.loads(result.stdout)
+    assert usage["silent_shards"] == [silent_shard]
+    return select_counts(usage)
+
+
 def read_server_counts(cluster):
     """Returns the totals of the counters `outbound` and `inbound` in the namespace `internet`."""
     objects = json.loads(cluster.run_in("internet", "nft", "--json", "list", "counters").stdout)
@@ -96,7 +105,7 @@ def test_counts_survive_a_stop_and_the_loss_of_every_disk_in_turn(start_cluster,
     echo = Echo(cluster, "vm-1-0", 7000)
     echo.exchange_datagrams()
     cluster.stop_node("shard-2")
-    assert read_usage(cluster, 1) == echo.expected
+    assert read_incomplete_usage(cluster, "shard-2") == echo.expected
     cluster.start_node("shard-2")
     cluster.wait_until_healthy()
     echo.exchange_datagrams()
@@ -104,8 +113,7 @@ def test_counts_survive_a_stop_and_the_loss_of_every_disk_in_turn(start_cluster,
     for shard in ("shard-0", "shard-1", "shard-2"):
         cluster.crash_node(shard)
         shutil.rmtree(cluster.state_directory / f"nodes/{shard}/flow-log")
-        usage = cluster.run_json("tenant", "usage", 1)
-        assert select_counts(usage) == echo.expected and usage["silent_shards"] == [shard]
+        assert read_incomplete_usage(cluster, shard) == echo.expected
         cluster.start_node(shard)
         wait_until(lambda: cluster.get_status()["state"] == "healthy", "it has caught up")
     for shard in ("shard-0", "shard-1"):
@@ -191,7 +199,8 @@ def test_cursor_returns_each_complete_minute_once(start_cluster):
 
     own_records = [record for record in all_records if record["tenant"] == 2]
     assert api.send_request("GET", "/v1/usage", token=token)[1]["records"] == own_records
-    own_usage = api.send_request("GET", "/v1/tenants/2/usage", token=token)[1]
+    own_usage = api.send_request("GET", f"/v1/tenants/2/usage?to={all_records[-1]['to']}",
+                                 token=token)[1]
     assert select_counts(own_usage) == expected[2000]
     for path in ("/v1/usage?tenant=1", "/v1/tenants/1/usage"):
         assert api.send_request("GET", path, token=token)[0] == 403

@@ -43,15 +43,7 @@ absl::Status RunUsage(const Context& context, const UsageOptions& options) {
   context.PrintResult(result, fmt::format("Tenant {} from {} to {}\n\n{}", ToNumber(options.tenant),
                                           FormatMinute(totals.period.start),
                                           FormatMinute(totals.period.end), table.Format()));
-  if (!totals.gaps.empty()) {
-    return MakeError(absl::StatusCode::kUnavailable, "the usage may be incomplete: {}",
-                     fmt::join(totals.gaps, "; "));
-  }
-  if (!totals.silent_shards.empty()) {
-    fmt::print(stderr, "warning: no answer from {}, whose last seconds may be missing\n",
-               fmt::join(totals.silent_shards, ", "));
-  }
-  return absl::OkStatus();
+  return totals.gaps.empty() ? absl::OkStatus() : operations::MakeIncompleteUsageError(totals.gaps);
 }
 
 }  // namespace

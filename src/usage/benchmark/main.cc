@@ -39,7 +39,8 @@ absl::Status WriteHours(const std::filesystem::path& directory, uint32_t hour_co
     }
     const Time merge_start_time = os::ReadClock();
     const FileId id = {ShardId{}, 1, hour * kMinutesPerHour, false};
-    RETURN_IF_ERROR(files.MergeHour(id));
+    ASSIGN_OR_RETURN(const auto merged, files.MergeHour(id));
+    files.Add(merged.first, merged.second);
     const Duration merge_time = os::ReadClock() - merge_start_time;
     RETURN_IF_ERROR(files.Save());
     if (!is_full) continue;

@@ -1,0 +1,163 @@
+"""No fault changes a minute that a reader has seen, or loses a count."""
+
+import json
+import shutil
+import socket
+import time
+
+from harness.api import Api
+from harness.etcd import EtcdClient
+from harness.usage_files import get_usage_directory, write_usage_file
+from harness.waiting import wait_until
+
+SHARDS = ("shard-0", "shard-1", "shard-2")
+
+
+def get_current_minute():
+    return int(time.time()) // 60
+
+
+def wait_for_status_check(cluster):
+    wait_until(lambda: cluster.run("status", "--check", check=False).returncode == 0,
+               "`status --check` succeeds", 60)
+
+
+def count_packets(cluster, *options):
+    return cluster.run_json("tenant", "usage", 1, *options)["outbound_packets"]
+
+
+def restart_with_file(cluster, minute, packet_count):
+    """Gives shard-0 a file of an earlier process. Returns the path of its copy."""
+    cluster.stop_node("shard-0")
+    name = write_usage_file(get_usage_directory(cluster, "shard-0"), "shard-0", minute, 1,
+                            packet_count).name
+    cluster.start_node("shard-0")
+    paths = [get_usage_directory(cluster, shard) / name for shard in SHARDS[1:]]
+    return wait_until(lambda: next(filter(lambda path: path.exists(), paths), None),
+                      "another shard has the file", 45)
+
+
+def replace_disk(cluster, shard):
+    cluster.stop_node(shard)
+    shutil.rmtree(get_usage_directory(cluster, shard))
+    cluster.start_node(shard)
+
+
+def test_late_counts_reach_the_cursor_once_and_change_no_returned_minute(start_cluster):
+    cluster = start_cluster(shards=3)
+    api = Api(cluster)
+    minute = get_current_minute() - 10
+    restart_with_file(cluster, minute, 5)
+    wait_for_status_check(cluster)
+    cluster.stop_node("shard-0")
+    cluster.wait_until_healthy(without=["shard-0"])
+    directory = get_usage_directory(cluster, "shard-0")
+    write_usage_file(directory, "shard-0", minute, 2, 5 + 20)  # A version that had no copy.
+    write_usage_file(directory, "shard-0", minute + 1, 1, 300)  # A minute that had none.
+    write_usage_file(directory, "shard-0", minute + 600, 1, 4000)  # From a clock that was ahead.
+
+    records = []
+    query = [""]
+
+    def follow_cursor():
+        status, page = api.send_request("GET", f"/v1/usage?{query[0]}")
+        assert status in (200, 503), page
+        if status == 200:
+            records.extend(page["records"])
+            query[0] = f"cursor={page['resume_cursor']}"
+        return sum(record["outbound_packets"] for record in records)
+
+    assert wait_until(follow_cursor, "the cursor returns the copied counts") == 5
+    period = ("--from", minute * 60, "--to", (minute + 2) * 60)
+    assert count_packets(cluster, *period) == 5
+
+    cluster.start_node("shard-0")
+    wait_for_status_check(cluster)
+    etcd = EtcdClient(cluster)
+    etcd.delete_all_records()
+    wait_for_status_check(cluster)
+    for shard in SHARDS:
+        replace_disk(cluster, shard)
+        wait_for_status_check(cluster)
+    assert count_packets(cluster, *period) == 5
+    assert count_packets(cluster) == 4325
+    wait_until(lambda: follow_cursor() == 4325, "the cursor returns the late counts", 75)
+    assert [record["outbound_packets"] for record in records] == [5, 4320]
+    assert api.list_items("usage", key="records") == records
+    assert count_packets(cluster, "--from", records[1]["from"], "--to", records[1]["to"]) == 4320
+    assert count_packets(cluster) == 4325
+
+
+def test_status_check_fails_until_a_new_disk_has_every_file(start_cluster):
+    cluster = start_cluster(shards=3)
+    copy_path = restart_with_file(cluster, get_current_minute() - 10, 5)
+    partner = copy_path.relative_to(cluster.state_directory).parts[1]
+    addresses = [cluster.describe_node(shard)["address"] for shard in (partner, "shard-0")]
+    cluster.run_in(partner, "nft", f"""
+        table ip usage {{
+          chain input {{
+            type filter hook input priority 0
+            ip daddr {addresses[0]} ip saddr {addresses[1]} tcp flags syn reject with tcp reset
+          }}
+        }}""")
+    replace_disk(cluster, "shard-0")
+    cluster.wait_for_failback("shard-0")
+    wait_until(lambda: {row["kind"] for row in cluster.get_status()["problems"]}
+               == {"usage_unprotected"}, "only the usage is unprotected", 15)
+    assert cluster.run("status", "--check", check=False).returncode == 1
+    cluster.run_in(partner, "nft", "delete table ip usage")
+    wait_for_status_check(cluster)
+    replace_disk(cluster, partner)
+    wait_for_status_check(cluster)
+    assert count_packets(cluster) == 5
+
+
+def test_damaged_copy_is_restored_without_a_query(start_cluster):
+    cluster = start_cluster(shards=3)
+    copy_path = restart_with_file(cluster, get_current_minute() - 10, 5)
+    content = copy_path.read_bytes()
+    for damaged_content in (b"", b"\0" + content[1:]):
+        copy_path.write_bytes(damaged_content)
+        wait_until(lambda: copy_path.read_bytes() == content, "the copy is restored", 40)
+    copy_path.unlink()
+    wait_until(copy_path.exists, "the deleted copy is restored", 40)
+
+
+def test_returned_counts_are_on_two_disks(start_cluster):
+    cluster = start_cluster(shards=3)
+    client = cluster.create_socket("vm-1-0", socket.SOCK_DGRAM)
+    server = cluster.create_socket("internet", socket.SOCK_DGRAM)
+    server.bind(("", 7000))
+    for round_number in range(1, 4):
+        for index in range(40):
+            client.sendto(b"x", (f"203.0.113.{10 + index}", 7000))
+            server.recv(1)
+        assert count_packets(cluster) == 40 * round_number
+        names = [path.name for shard in SHARDS
+                 for path in get_usage_directory(cluster, shard).glob("*.usage")]
+        names.sort(key=lambda name: int(name.split(".")[4]))
+        latest_names = {name.rsplit(".", 2)[0]: name for name in names}.values()
+        assert names and all(names.count(name) >= 2 for name in latest_names)
+    for shard in SHARDS:
+        cluster.run("cluster", "kill", shard)
+    for shard in SHARDS:
+        cluster.start_node(shard)
+    wait_until(lambda: cluster.run("tenant", "usage", 1, check=False).returncode == 0,
+               "every shard answers")
+    assert count_packets(cluster) == 120
+
+
+def test_sum_with_a_silent_shard_is_an_error_unless_its_period_has_ended(start_cluster):
+    cluster = start_cluster(shards=3)
+    api = Api(cluster)
+    minute = get_current_minute() - 10
+    restart_with_file(cluster, minute, 5)
+    wait_for_status_check(cluster)
+    cluster.crash_node("shard-0")
+    cluster.wait_until_healthy(without=["shard-0"])
+    result = cluster.run("tenant", "usage", 1, "--json", check=False)
+    assert result.returncode == 1 and "shard-0" in result.stderr
+    assert json.loads(result.stdout)["outbound_packets"] == 5
+    assert api.send_request("GET", "/v1/tenants/1/usage")[0] == 503
+    status, usage = api.send_request("GET", f"/v1/tenants/1/usage?to={(minute + 5) * 60}")
+    assert status == 200 and usage["outbound_packets"] == 5
