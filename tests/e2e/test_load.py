@@ -180,8 +180,8 @@ def test_interrupt_removes_the_cluster(tmp_path, cleanup):
     state_directory = tmp_path / "cluster"
     cleanup.callback(run_command, BINARY, "cluster", "down", "--state-dir", state_directory,
                      check=False)
-    with subprocess.Popen([BINARY, "load", SMOKE_WORKLOAD, "--state-dir", state_directory],
-                          cwd=tmp_path, stderr=subprocess.PIPE, text=True) as process:
+    command = [BINARY, "load", SMOKE_WORKLOAD, "--state-dir", state_directory, *TABLE_OPTIONS]
+    with subprocess.Popen(command, cwd=tmp_path, stderr=subprocess.PIPE, text=True) as process:
         assert any("ready" in line for line in process.stderr)
         process.send_signal(signal.SIGTERM)
         assert process.wait(30) == -signal.SIGTERM

@@ -1,0 +1,56 @@
+# Two load tests failed beside other tests
+
+**Found by** a run of `scripts/test` on an idle machine. Both passed three times alone.
+
+| Test | Failure |
+|---|---|
+| `test_dead_host_agents_lose_no_packet` | 26 leftover sessions, after four takeovers although the workload fails no shard. Its generator had waited 67 ms for a CPU |
+| `test_parts_with_host_processes_leave_a_lost_router_and_shard` | 2 lost mappings, in a stall of 355 ms, 9 s after the last fault |
+
+## The leftover sessions
+
+Runs of the first test's command on 0.7.0, on five CPUs of a busy machine:
+
+| Added to the workload | Runs | With a takeover | With leftover sessions |
+|---|---|---|---|
+| Nothing, or a pause of the generator, the routers or all shards together for 70 to 400 ms | 4 | 0 | 0 |
+| A pause of all processes for 400 ms | 3 | 1 | 1, the same run |
+| A pause of one shard for 150 to 1,500 ms | 6 | 6 | 6, with 15 to 48 |
+| Another process creates a BPF array of 128 MiB every 0.3 s | 3 | 2 | 2, the same runs |
+| The same with 16 MiB | 3 | 2 | 2, the same runs |
+
+So a run fails exactly if it has a takeover. In the three runs whose sessions were listed, the leftovers were DNS sessions that had been idle for up to 14 s, with a timeout of 5 s.
+Two more were `ended`. The manual allows two timeouts and 10 s after the loss of a replica. The checker allows more than one timeout only after a fault of the workload.
+
+One report had 240 leftovers where the list showed 45. Slices were handed over during its last samples, which can count a slice on both shards.
+
+**The cause is the schedule.** The kernel [zeroes a BPF array without preemption](bug-table-creation-blocks-a-cpu.md). The tests' small tables were meant to avoid that, but cover only shards and routers.
+Every host of a test's cluster creates an array of 128 MiB, which took up to 0.7 s here, and 60 ms of silence cause a takeover. Ten other tests start and stop clusters meanwhile.
+The last row shows that smaller arrays are no remedy on a busy machine, where other work stalls a shard too.
+
+## The lost mappings
+
+Pauses of 330 to 355 ms, of each kind of process in turn, gave none in 22 runs. My guess that BFD had withdrawn the last router found no support: pausing BIRD changed nothing.
+With arrays of 128 or 384 MiB being created on the same CPUs, 1 of 13 runs had a lost mapping, and all but one were invalid.
+
+That run had 28 takeovers, and its only router was repeatedly cut from the shards. One reply was lost 0.9 s before the run's end, and its flow got no later one.
+The checker cannot tell that from a lost mapping, and excuses it only after a fault of the workload. The report of the first failure was not kept, so the same cause is probable for it, not shown.
+
+## Fix
+
+The seven tests whose bounds assume that only the workload's faults occur now run one at a time, before the parallel ones. No bound, workload or seed has changed.
+Two parallel tests that started nodes with the default table sizes for no reason now use the small ones.
+
+| Rejected | Why |
+|---|---|
+| Let the checker treat every takeover as a fault | A gateway that takes slices over for no reason would then pass these bounds |
+| Waive the bounds in an invalid run | The same, and a paused shard leaves the run valid |
+| A smaller `flow_capacity` in every test | It would override the tests that change this key in a file, and hide the default |
+
+**Cost.** The seven took 195 s. A stall of the whole machine can still fail these tests.
+
+## The audit
+
+`scripts/audit` had failed 1 of 9 times on the BGP fabric, on a busy machine, and that record was not kept. With CI's arguments on 0.7.0, 10 of 15 runs passed.
+The other five shared their CPUs with a second cluster or with the simulator. In each, the audit's own server stalled for over 1 s, so the audit declared the run invalid.
+No valid run had a violation. CI already runs the audits alone, so nothing changed.
