@@ -3,6 +3,7 @@
 #include "base/status.h"
 #include "io/link_lookup.h"
 #include "io/route_lookup.h"
+#include "server/vm_devices.h"
 
 namespace shardnat::server {
 
@@ -30,16 +31,19 @@ absl::Status HostUnderlay::Refresh(const host::HostConfig& config) {
 absl::StatusOr<std::set<uint32_t>> HostUnderlay::FindPaths(
     const std::map<RouterId, Ipv4Address>& routers, std::map<RouterId, uint32_t>& outputs) const {
   const io::PacketOrigin origin{.source = options_.address};
+  // A route may lead there by mistake, and its VM must stay confined.
+  const auto is_vm_device = [&](uint32_t index) { return HasVmProgram(data_path_, index); };
   std::set<uint32_t> indexes;
   for (const auto& [router, address] : routers) {
     ASSIGN_OR_RETURN(io::NetlinkSocket netlink, io::NetlinkSocket::Open());
     const absl::StatusOr<io::Route> route = io::FindRoute(netlink, address, origin);
-    if (!route.ok()) continue;
+    if (!route.ok() || is_vm_device(route->interface_index)) continue;
     indexes.insert(outputs[router] = route->interface_index);
     const absl::StatusOr<io::RouteEntry> entry = io::FindRouteEntry(netlink, address, origin);
     if (entry.ok())
       indexes.insert(entry->multipath_indexes.begin(), entry->multipath_indexes.end());
   }
+  std::erase_if(indexes, is_vm_device);
   return indexes;
 }
 

@@ -14,11 +14,6 @@ using host::IngressRole;
 constexpr Duration kScanInterval = 500ms;
 constexpr size_t kScannedVmCount = 128;
 
-bool HasVmProgram(const host::KernelDataPath& data_path, uint32_t interface_index) {
-  const absl::StatusOr<IngressFilters> filters = data_path.ReadFilters(interface_index);
-  return filters.ok() && filters->FindOwnRole() == IngressRole::kVmDevice;
-}
-
 }  // namespace
 
 absl::Status VmDeviceManager::LoadVms(const std::vector<config::VmConfig>& vms,

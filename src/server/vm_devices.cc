@@ -64,6 +64,11 @@ bool VmDevice::HasTunPrograms() const {
   return is_attached;
 }
 
+bool HasVmProgram(const host::KernelDataPath& data_path, uint32_t interface_index) {
+  const absl::StatusOr<host::IngressFilters> filters = data_path.ReadFilters(interface_index);
+  return filters.ok() && filters->FindOwnRole() == host::IngressRole::kVmDevice;
+}
+
 absl::StatusOr<VmDevice> OpenTapDevice(const config::VmConfig& vm, uint32_t interface_index,
                                        Ipv4Address underlay_address) {
   const absl::Status status = CheckTapDevice(vm.device, interface_index, underlay_address);
@@ -98,10 +103,10 @@ absl::Status ConnectVmDevice(const VmDevice& device, const host::KernelDataPath&
                              bool sets_link_up) {
   const absl::Status status = [&]() -> absl::Status {
     const uint32_t index = device.interface_index;
-    ASSIGN_OR_RETURN(const host::IngressFilters filters, data_path.ReadFilters(index));
+    const bool had_program = HasVmProgram(data_path, index);
     // Without its program, the host's end would pass frames to the host's IP stack.
     RETURN_IF_ERROR(data_path.InstallProgram(index, host::IngressRole::kVmDevice).status());
-    if (sets_link_up || !device.config.device.is_tap || !filters.FindOwnRole()) {
+    if (sets_link_up || !device.config.device.is_tap || !had_program) {
       RETURN_IF_ERROR(io::SetLinkState(index, /*is_up=*/true));
     }
     if (device.config.device.is_tap) return absl::OkStatus();

@@ -32,6 +32,9 @@ struct VmDevice {
 };
 using VmDeviceMap = std::map<VmId, VmDevice>;
 
+// Whether the interface has the filter of a VM's device, also of a detached VM.
+bool HasVmProgram(const host::KernelDataPath& data_path, uint32_t interface_index);
+
 // Finds the TAP device of `vm`, or opens its persistent TUN device. An existing device keeps its
 // configuration. A missing one is created with `mtu`, and in a VM's own namespace with its address
 // and a default route.

@@ -2,12 +2,15 @@
 
 import functools
 import json
+import select
+import socket
 
 import pytest
 
 from harness.api import Api
 from harness.churn import assert_delivery
-from harness.cluster import BINARY, run_command
+from harness.cluster import BINARY, SERVER_ADDRESS, run_command
+from harness.known_issues import check_promise, known_issue
 from harness.taps import (PORT, add_tap_guest, attach_guest, connect_pair, create_tap_device,
                           get_problems, has_egress, is_delivered, run_script)
 from harness.vms import get_vm_states
@@ -27,14 +30,14 @@ def add_guest(cluster, cleanup):
     return functools.partial(add_tap_guest, cluster, cleanup)
 
 
-def reaches_host(cluster, guest):
+def reaches_host(cluster, guest, host="host-0"):
     """Its device has the gateway's MAC address, so that an unconfined guest does."""
-    run_script(cluster, "host-0", """
+    run_script(cluster, host, """
         sysctl net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.tap7.rp_filter=0
         ip link set tap7 address 02:00:a9:fe:00:01""")
     run_script(cluster, guest, "ip neighbor replace 169.254.0.1 lladdr 02:00:a9:fe:00:01 dev eth0")
-    address = cluster.describe_node("host-0")["address"]
-    return is_delivered(cluster, guest, "host-0", (address, PORT))
+    address = cluster.describe_node(host)["address"]
+    return is_delivered(cluster, guest, host, (address, PORT))
 
 
 def list_program_ids(cluster, device):
@@ -79,6 +82,19 @@ def test_filter_that_is_added_without_an_agent_gets_no_frame_first(cluster, add_
         cluster.run_in("host-0", *command.split(), check=False)
     assert not reaches_host(cluster, guest)
     assert has_egress(cluster, guest)
+
+
+def test_route_to_a_router_through_a_vms_device_leaves_it_confined(cluster, add_guest):
+    guest = add_guest(7)
+    attach_guest(cluster, 7)
+    route = f"{cluster.describe_node('router-0')['address']} dev tap7"
+    run_script(cluster, "host-0", f"ip route add {route}")
+    cluster.run("reload", "host-0")
+    run_script(cluster, "host-0", f"ip route delete {route}")
+    cluster.run("reload", "host-0")
+    wait_until(lambda: has_egress(cluster, guest), "the VM has egress")
+    assert not reaches_host(cluster, guest)
+    assert "host_device_repaired" not in get_problems(cluster)
 
 
 def test_attach_that_cannot_be_confined_is_refused(cluster, add_guest):
@@ -186,3 +202,53 @@ def test_returned_host_does_not_report_a_vm_that_runs_elsewhere(start_cluster, c
                "the shards reject the former attachment")
     assert "vm_no_device" not in get_problems(cluster)
     assert has_egress(cluster, guest)
+
+
+@known_issue("nothing confines a device from the deletion of its filter until the agent's repair")
+def test_vm_stays_confined_without_its_qdisc_and_its_agent(cluster, add_guest):
+    guest = add_guest(7)
+    attach_guest(cluster, 7)
+    cluster.stop_node("host-0")
+    assert not reaches_host(cluster, guest)
+    run_script(cluster, "host-0", "tc qdisc del dev tap7 clsact")
+    check_promise(not reaches_host(cluster, guest), "the VM reaches its host")
+
+
+@known_issue("libvirt's outbound limit needs an ingress qdisc, and the gateway a clsact qdisc")
+def test_libvirt_can_limit_an_attached_vm(cluster, add_guest):
+    guest = add_guest(7)
+    attach_guest(cluster, 7)
+    cluster.run_in("host-0", *"tc qdisc del dev tap7 ingress".split(), check=False)
+    result = cluster.run_in("host-0", *"tc qdisc add dev tap7 ingress".split(), check=False)
+    check_promise(result.returncode == 0, result.stderr)
+    assert not reaches_host(cluster, guest)
+
+
+@known_issue("no command confines the device on the next host before `vm move`")
+def test_migrated_vm_is_confined_before_its_move(start_cluster, cleanup):
+    cluster = start_cluster(shards=2, routers=1, hosts=2, tenants=1)
+    guest = add_tap_guest(cluster, cleanup, 7)
+    attach_guest(cluster, 7)
+    assert not reaches_host(cluster, guest)
+    run_script(cluster, "host-0", "ip link delete tap7")
+    create_tap_device(cluster, 7, "host-1")
+    run_script(cluster, "host-1", "ip link set tap7 up")
+    check_promise(not reaches_host(cluster, guest, "host-1"), "the VM reaches its next host")
+
+
+@known_issue("replies are fragmented for the tunnel's MTU, and not for the device's")
+def test_reply_above_the_mtu_of_a_veth_device_arrives(cluster, add_guest):
+    guest = add_guest(7)
+    run_script(cluster, "host-0", "ip link set tap7 mtu 1280")
+    run_script(cluster, guest, "ip link set eth0 mtu 1280")
+    attach_guest(cluster, 7)
+    with cluster.create_socket("internet", socket.SOCK_DGRAM) as server, \
+            cluster.create_socket(guest, socket.SOCK_DGRAM) as client:
+        server.bind((SERVER_ADDRESS, PORT))
+        client.sendto(b"x", (SERVER_ADDRESS, PORT))
+        endpoint = server.recvfrom(1)[1]
+        server.sendto(bytes(1200), endpoint)
+        assert len(client.recv(4000)) == 1200
+        server.sendto(bytes(4000), endpoint)  # Its fragments do not have DF.
+        check_promise(select.select([client], [], [], 2)[0], "the reply is lost")
+        assert len(client.recv(4000)) == 4000
