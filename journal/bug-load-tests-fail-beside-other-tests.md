@@ -54,3 +54,6 @@ Two parallel tests that started nodes with the default table sizes for no reason
 `scripts/audit` had failed 1 of 9 times on the BGP fabric, on a busy machine, and that record was not kept. With CI's arguments on 0.7.0, 10 of 15 runs passed.
 The other five shared their CPUs with a second cluster or with the simulator. In each, the audit's own server stalled for over 1 s, so the audit declared the run invalid.
 No valid run had a violation. CI already runs the audits alone, so nothing changed.
+
+Other seeds have [lost first packets to a server's TIME-WAIT](outside-check-0.7.0.md#findings). CI's seed meets that state too: six of its records have about 200 SYNs that were
+repeated on a reused endpoint, most after 10 to 20 ms and none after over 0.5 s.

@@ -3,8 +3,10 @@
 
 #include <gtest/gtest-spi.h>
 
+#include "packet/fragmenter.h"
 #include "quota/ledger_ring.h"
 #include "sim/scenarios/lease_scenario.h"
+#include "sim/scenarios/raw_flow.h"
 
 namespace shardnat::sim {
 namespace {
@@ -192,6 +194,46 @@ TEST(OpenLimitIssuesTest, ThreeFloodingTenantsLeaveLookupsForAQuietOne) {
   ASSERT_EQ(CountLossesOfAQuietTenant(/*flooding_tenant_count=*/1), 0);
   const int lost_count = CountLossesOfAQuietTenant(/*flooding_tenant_count=*/3);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
+}
+
+// Tenant 2's servers flood it with fragments. Returns how many of tenant 1's 200 fragmented replies
+// are delivered.
+int64_t CountFragmentedRepliesBesideAFlood(int flooding_server_count) {
+  constexpr int kFloodRepliesPerMs = 90;
+  Scenario sim;
+  std::vector<RawFlow> flows;
+  FlowSpec spec{.protocol = Protocol::kUdp, .inside_port = 5000};
+  for (uint32_t server = 0; std::ssize(flows) <= flooding_server_count; ++server) {
+    spec.vm = sim.GetVm(flows.empty() ? 1 : 2);
+    spec.remote.address = GetServerAddress(server);
+    if (sim.GetHomeSlice(spec) == kSlice) flows.emplace_back(sim, spec, packet::PacketSpec());
+  }
+  uint16_t ip_id = 0;
+  const auto send_reply = [&](RawFlow& flow) {
+    const packet::PacketBuffer reply = flow.BuildPacket(
+        Side::kServer,
+        {.payload = std::string(100, 'x'), .ip_id = ++ip_id, .dont_fragment = false});
+    ForEachFragment(packet::ParsePacket(reply), /*mtu=*/100, [&](Bytes fragment) {
+      flow.SendPacket(Side::kServer, packet::PacketBuffer(fragment.begin(), fragment.end()));
+    });
+  };
+  for (int elapsed_ms = 0; elapsed_ms < 200; ++elapsed_ms) {
+    for (int count = 0; count < kFloodRepliesPerMs; ++count) {
+      send_reply(flows[1 + count % flooding_server_count]);
+    }
+    send_reply(flows[0]);
+    sim.RunFor(1ms);
+  }
+  return std::ranges::count_if(CollectRawPackets(sim), [&](const RawPacket& packet) {
+    return packet.vm == sim.GetVm(1).id &&
+           packet::ParsePacket(packet.bytes).GetFragmentOffset() == 0;
+  });
+}
+
+TEST(OpenLimitIssuesTest, ThreeFloodingServersLeaveFragmentsForAnotherTenant) {
+  ASSERT_EQ(CountFragmentedRepliesBesideAFlood(/*flooding_server_count=*/1), 200);
+  const int64_t reply_count = CountFragmentedRepliesBesideAFlood(/*flooding_server_count=*/3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply_count, 200), "reply_count");
 }
 
 }  // namespace

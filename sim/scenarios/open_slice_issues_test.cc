@@ -3,7 +3,7 @@
 
 #include <gtest/gtest-spi.h>
 
-#include "sim/scenarios/ownership_scenario.h"
+#include "sim/scenarios/lease_scenario.h"
 #include "sim/scenarios/raw_flow.h"
 #include "store/address_queries.h"
 
@@ -175,6 +175,32 @@ bool DoesSecondAddressServeFlows(bool loses_first_group) {
 TEST(OpenSliceIssuesTest, NewAddressServesATenantWhoseGroupHasLostBothReplicas) {
   ASSERT_TRUE(DoesSecondAddressServeFlows(/*loses_first_group=*/false));
   const bool is_served = DoesSecondAddressServeFlows(/*loses_first_group=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_served), "is_served");
+}
+
+// Only the deposed A has served the flow. After the partition, the store and the owner B fail.
+bool DoesBuddyAloneServeAFlow(bool is_session_dormant) {
+  Options options = MakeLongLeaseOptions();
+  options.shard.slice.nat.timeouts.udp = 4s;
+  options.shard.replication.hold_down = options.shard.replication.max_hold_down = 1h;
+  LeaseScenario sim(options);
+  const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kUdp));
+  const Network::RuleId cut = sim.DeposeUnawareOwner();
+  sim.ExpectOutboundTraffic(flow, kShortExpiryTime);
+  sim.network().RemoveRule(cut);
+  sim.RunFor(1s);
+  if (!is_session_dormant) sim.ExpectOutboundTraffic(flow, 200ms);
+  EXPECT_EQ(sim.cluster().ListSessions(kShardB, kSlice).at(0).state == "dormant",
+            is_session_dormant);
+  sim.CutLinks({kAllShards}, {kStore});
+  sim.cluster().CrashNode(kShardB);
+  sim.RunFor(1s);
+  return sim.ProbeFlow(flow, Side::kVm);
+}
+
+TEST(OpenSliceIssuesTest, BuddyAloneServesTheLiveFlowOfADormantSession) {
+  ASSERT_TRUE(DoesBuddyAloneServeAFlow(/*is_session_dormant=*/false));
+  const bool is_served = DoesBuddyAloneServeAFlow(/*is_session_dormant=*/true);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_served), "is_served");
 }
 
