@@ -508,7 +508,10 @@ void ShardServer::RunMaintenance() {
 }
 
 bool ShardServer::ContinueShutdown(Duration shutdown_duration) {
-  if (is_replaced_) return true;
+  if (is_replaced_) {
+    if (slice_exporter_) slice_exporter_->Stop();
+    return true;
+  }
   if (!route_withdrawal_time_) {
     if (!ContinueEvacuation()) return false;
     if (!slice_exporter_) return true;
