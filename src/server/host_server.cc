@@ -180,7 +180,8 @@ void HostServer::RunMaintenance() {
 
 void HostServer::RefreshUnderlay() {
   const std::lock_guard lock(underlay_mutex_);
-  const absl::Status status = underlay_->Refresh(underlay_config_);
+  absl::Status status = underlay_->Refresh(underlay_config_);
+  status.Update(data_path_->ConnectOffloadDevice());
   const std::string problem(status.message());
   const std::lock_guard report_lock(report_mutex_);
   if (std::exchange(kernel_report_.underlay_problem, problem) != problem) {

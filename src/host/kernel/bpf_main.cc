@@ -24,6 +24,7 @@ SHARDNAT_BPF_SIZED_MAP(device_slots, BPF_MAP_TYPE_HASH, sizeof(uint32_t), sizeof
 SHARDNAT_BPF_SIZED_MAP(agent_queue, BPF_MAP_TYPE_RINGBUF, 0, 0, 0, host::kAgentQueueSize);
 SHARDNAT_BPF_ARRAY(queue_shares, host::QueueShare);
 SHARDNAT_BPF_ARRAY(underlay, host::UnderlayEntry);
+SHARDNAT_BPF_ARRAY(offload_device, uint64_t);  // Its interface index. See offload_device.h.
 SHARDNAT_BPF_ARRAY(copy_ring, host::CopyRing);
 SHARDNAT_BPF_ARRAY(copy_chunks, host::CopyChunk);
 SHARDNAT_BPF_ARRAY(cpu_states, host::CpuState);
@@ -285,16 +286,54 @@ Action ReadDatagram(const Context& context, const auto& frame, const uint8_t* be
   return ClassifyDatagram(state.header);
 }
 
+// For a UDP datagram without IP options.
 // Behind a virtual device, a datagram's UDP checksum may still be left to the NIC. The kernel
 // forgets that only if TC removes the UDP header, and would otherwise write the sum into another
 // packet.
-bool MayHavePartialChecksum(const uint8_t* frame) {
-  const uint8_t* addresses = frame + kIpOffset + packet::ipv4::kSourceOffset;
-  const uint8_t* udp_header = frame + bpf::kUdpOffset;
+bool MayHavePartialChecksum(const uint8_t* ip_header) {
+  const uint8_t* addresses = ip_header + packet::ipv4::kSourceOffset;
+  const uint8_t* udp_header = ip_header + packet::ipv4::kMinHeaderSize;
   return Load16(udp_header + packet::udp::kChecksumOffset) ==
          packet::FoldSum(uint64_t{Load32(addresses)} + Load32(addresses + sizeof(Ipv4Address)) +
                          ToNumber(packet::Protocol::kUdp) +
                          Load16(udp_header + packet::udp::kLengthOffset));
+}
+
+// Whether the kernel must finish a VM's frame. A large UDP packet can stand for datagrams, for
+// fragments or for a tunnel's segments, and its unfinished checksum can be that of a tunneled
+// packet. Only a plain datagram whose own checksum is unfinished goes on to the NIC as it is.
+bool HasUnknownOffload(const SocketBuffer& frame, const Context& context) {
+  const PacketHead& head = context.state.head;
+  if (head.GetProtocol() != packet::Protocol::kUdp) return false;
+  if (head.segment_size != 0) return true;
+  return !(MayHavePartialChecksum(head.GetIpHeader()) &&
+           CountDatagrams(head, context.host.settings.tunnel_mtu) != 0) &&
+         frame.HasPartialChecksum();
+}
+
+// The MAC addresses of a frame in the offload device, which each of its segments keeps.
+struct OffloadAddresses {
+  static constexpr uint64_t kSize = 2 * ETH_ALEN;
+
+  uint64_t destination;  // Not the peer's, so its IP stack takes no frame if the program is gone.
+  uint32_t vm_interface_index;
+};
+
+// Returns the TC action of a VM's frame that needs the offload device.
+int SendToOffloadDevice(const SocketBuffer& frame, const Context& context) {
+  // The segments wait in the CPU's backlog, which holds 1,000 packets of all devices by default.
+  constexpr uint64_t kMaxFinishedSegmentCount = 512;
+  const PacketHead& head = context.state.head;
+  if (head.segment_size != 0 && head.size > kMaxFinishedSegmentCount * head.segment_size) {
+    return context.Drop(HostDrop::kMalformedPacket), TC_ACT_SHOT;
+  }
+  const auto* interface_index = bpf::FindValue<uint64_t>(&offload_device, uint32_t{0});
+  const OffloadAddresses addresses{kGatewayMacAddress, tunnel::LoadShared(frame.context().ifindex)};
+  if (interface_index == nullptr || *interface_index == 0 ||
+      !frame.WriteBytes<OffloadAddresses::kSize>(0, OffloadAddresses::kSize, &addresses)) {
+    return context.Drop(HostDrop::kDataPathFailed), TC_ACT_SHOT;
+  }
+  return SocketBuffer::Redirect(*interface_index);
 }
 
 // Returns the TC action that sends the answer into which a received frame has been turned.
@@ -370,23 +409,22 @@ int ReceiveProbe(const SocketBuffer& frame, const Context& context, CpuState& cp
 
 }  // namespace
 
-// On the ingress of each VM's Ethernet device.
-SHARDNAT_TC_PROGRAM forward_from_vm(__sk_buff* buffer) {
-  const uint32_t cpu_index = bpf::GetCpuIndex();
+// For an untrusted IPv4 frame of the VM in the CPU's `vm_slot`. Returns its TC action.
+// `is_finished` is 1 if the frame has passed the offload device.
+SHARDNAT_BPF_FUNCTION ForwardVmFrame(__sk_buff* buffer, uint32_t cpu_index, uint32_t is_finished) {
   return CallWithContext(cpu_index, TC_ACT_SHOT, [=](const Context& context, CpuState& cpu) {
     const SocketBuffer frame(buffer);
     PacketState& state = context.state;
-    state.Reset(bpf::ReadClockNs());
-    VmDeviceEntry* device = FindVmDevice(buffer->ifindex, state.vm_slot);
-    if (device == nullptr) return context.Drop(HostDrop::kNotAttached), TC_ACT_SHOT;
-    const int action = ClassifyVmFrame(frame, *device, cpu.frame_head, context.counters);
-    if (action != kForwardToGateway) return action;
     if (!ReadHead(frame, kIpOffset, state.head) || state.head.size >= kMaxPacketSize) {
       return context.Drop(HostDrop::kMalformedPacket), TC_ACT_SHOT;
     }
     state.head.segment_size = buffer->gso_size;
     CompleteTotalSize(frame, state.head);
 
+    if (HasUnknownOffload(frame, context)) {
+      if (is_finished == 0) return SendToOffloadDevice(frame, context);
+      return context.Drop(HostDrop::kDataPathFailed), TC_ACT_SHOT;
+    }
     DecideVmPacketStep(cpu_index);
     if (state.verdict.action == Action::kSend) SignPacketStep(cpu_index);
     if (state.verdict.action == Action::kPassToAgent) {
@@ -399,15 +437,50 @@ SHARDNAT_TC_PROGRAM forward_from_vm(__sk_buff* buffer) {
     if (is_sent && state.verdict.keeps_copy) KeepCopy(buffer, cpu_index, kIpOffset);
     ReportEvent(cpu_index, 0);
     if (!is_sent) return TC_ACT_SHOT;
-    // Without these flags the kernel could not segment the packet.
+    // Without these flags the kernel could not segment the packet, and a NIC would not find its
+    // checksum. The kernel refuses them if the VM's own tunnel has set them.
     constexpr uint64_t kFlags =
         BPF_F_ADJ_ROOM_FIXED_GSO | BPF_F_ADJ_ROOM_ENCAP_L3_IPV4 | BPF_F_ADJ_ROOM_ENCAP_L4_UDP;
     const uint64_t size = state.head.GetTotalSize();
     if ((size != state.head.size && !frame.Resize(kIpOffset + size)) ||
-        !frame.AdjustRoom(tunnel::kMaxOverhead, kFlags)) {
+        !(frame.AdjustRoom(tunnel::kMaxOverhead, kFlags) ||
+          (state.head.segment_size == 0 && frame.AdjustRoom(tunnel::kMaxOverhead, 0)))) {
       return context.Drop(HostDrop::kDataPathFailed), TC_ACT_SHOT;
     }
     return SendDatagram(buffer, cpu_index);
+  });
+}
+
+// On the ingress of each VM's Ethernet device.
+SHARDNAT_TC_PROGRAM forward_from_vm(__sk_buff* buffer) {
+  const uint32_t cpu_index = bpf::GetCpuIndex();
+  return CallWithContext(cpu_index, TC_ACT_SHOT, [=](const Context& context, CpuState& cpu) {
+    const SocketBuffer frame(buffer);
+    PacketState& state = context.state;
+    state.Reset(bpf::ReadClockNs());
+    VmDeviceEntry* device = FindVmDevice(buffer->ifindex, state.vm_slot);
+    if (device == nullptr) return context.Drop(HostDrop::kNotAttached), TC_ACT_SHOT;
+    const int action = ClassifyVmFrame(frame, *device, cpu.frame_head, context.counters);
+    if (action != kForwardToGateway) return action;
+    return ForwardVmFrame(buffer, cpu_index, /*is_finished=*/0);
+  });
+}
+
+// On the ingress of the offload device's peer.
+SHARDNAT_TC_PROGRAM forward_finished(__sk_buff* buffer) {
+  const uint32_t cpu_index = bpf::GetCpuIndex();
+  return CallWithContext(cpu_index, TC_ACT_SHOT, [=](const Context& context, CpuState&) {
+    context.state.Reset(bpf::ReadClockNs());
+    OffloadAddresses addresses{};
+    if (!SocketBuffer(buffer).CopyBytes<OffloadAddresses::kSize>(0, OffloadAddresses::kSize,
+                                                                 &addresses) ||
+        addresses.destination != kGatewayMacAddress) {
+      return TC_ACT_SHOT;
+    }
+    if (FindVmDevice(addresses.vm_interface_index, context.state.vm_slot) == nullptr) {
+      return context.Drop(HostDrop::kNotAttached), TC_ACT_SHOT;
+    }
+    return ForwardVmFrame(buffer, cpu_index, /*is_finished=*/1);
   });
 }
 
@@ -447,7 +520,7 @@ extern "C" __attribute__((section("xdp.frags"), used)) int verify_underlay(xdp_m
     const uint8_t* outer = frame.GetBegin();
     const uint8_t* end = frame.GetEnd();
     if (underlay_entry == nullptr || outer + kDatagramOffset > end ||
-        MayHavePartialChecksum(outer) ||
+        MayHavePartialChecksum(outer + kIpOffset) ||
         ReadDatagram(context, frame, outer, end) != Action::kDeliver ||
         IsReachabilityQuery(state.head)) {
       return XDP_PASS;

@@ -11,6 +11,7 @@
 #include "absl/strings/numbers.h"
 #include "base/random.h"
 #include "base/status.h"
+#include "host/kernel/offload_device.h"
 #include "io/network_interface.h"
 #include "os/clock.h"
 #include "os/system_error.h"
@@ -110,6 +111,7 @@ absl::Status KernelDataPath::Unload(const std::filesystem::path& node_directory,
     for (const uint32_t index : ListInterfaces(host, role))
       status.Update(DeleteFilters(index, host));
   }
+  DeleteOffloadDevice(host);
   std::error_code error;
   remove_all(node_directory, error);
   if (!error) return status;
@@ -166,6 +168,8 @@ absl::Status KernelDataPath::MapTables() {
   ASSIGN_OR_RETURN(devices_, object_->MapArray<VmDeviceEntry>("vm_devices"));
   ASSIGN_OR_RETURN(bindings_, object_->MapArray<DeviceBinding>("device_bindings"));
   ASSIGN_OR_RETURN(queue_shares_, object_->MapArray<QueueShare>("queue_shares"));
+  ASSIGN_OR_RETURN(const std::span offload_device, object_->MapArray<uint64_t>("offload_device"));
+  offload_device_index_ = offload_device.data();
   ASSIGN_OR_RETURN(cpu_states_, object_->MapArray<CpuState>("cpu_states"));
 
   Random random = Random::CreateFromEntropy();
@@ -255,6 +259,15 @@ absl::Status KernelDataPath::AttachXdp(uint32_t interface_index) const {
       link.Get(), "cannot attach an XDP program in the driver of the interface with index {}",
       interface_index));
   return CheckSystemCall(bpf_obj_pin(link.Get(), path.c_str()), "cannot pin {}", path.native());
+}
+
+absl::Status KernelDataPath::ConnectOffloadDevice() {
+  ASSIGN_OR_RETURN(
+      const uint32_t index,
+      OpenOffloadDevice(options_.host, object_->GetProgramDescriptor("forward_finished"),
+                        /*replaces_program=*/*offload_device_index_ == 0));
+  tunnel::StoreShared(*offload_device_index_, uint64_t{index});
+  return absl::OkStatus();
 }
 
 absl::Status KernelDataPath::ReplaceVmPrograms() const {

@@ -56,6 +56,9 @@ class KernelDataPath final : public VmPacketSink {
   // Lets GRO merge its deliveries. Fails if the driver has no XDP, or runs another program.
   absl::Status AttachXdp(uint32_t interface_index) const;
   void DetachXdp(uint32_t interface_index) const;
+  // Creates or repairs it. The first call replaces the program of an earlier agent. Calls must not
+  // overlap.
+  absl::Status ConnectOffloadDevice();
   // Replaces the programs that earlier agents have left on VMs' devices, which read their tables.
   absl::Status ReplaceVmPrograms() const;
   // Exchanges the packets of a TUN device with the veth device `tun_index` ^ kTunPeerFlag.
@@ -103,6 +106,7 @@ class KernelDataPath final : public VmPacketSink {
   std::span<DeviceBinding> bindings_;
   std::span<QueueShare> queue_shares_;
   UnderlayEntry* underlay_ = nullptr;
+  uint64_t* offload_device_index_ = nullptr;
   std::span<CpuState> cpu_states_;
   std::unique_ptr<io::TunDevice> command_device_;
   os::FileDescriptor command_socket_;

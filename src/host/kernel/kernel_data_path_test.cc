@@ -136,6 +136,7 @@ class HostDevicesTest : public os::NetworkNamespaceFixture {
     agent_ = CreateAgent(path_->tables(), path_->copies());
     ASSERT_EQ(path_->BindDevice(kVm, if_nametoindex("tap0"), {}), absl::OkStatus());
     path_->SetOutputInterface(RouterId{0}, if_nametoindex("nic0"));
+    ASSERT_EQ(path_->ConnectOffloadDevice(), absl::OkStatus());
     ASSERT_EQ(path_->InstallProgram(if_nametoindex("nic0"), IngressRole::kUnderlay).status(),
               absl::OkStatus());
     ASSERT_EQ(path_->AttachXdp(if_nametoindex("nic0")), absl::OkStatus());
@@ -391,6 +392,43 @@ TEST_F(HostDevicesTest, NextAgentGetsTheQueuedPacketsWithCompleteChecksums) {
   EXPECT_EQ(packets, std::vector(1, expected));
   path_->WritePacket(kVm, expected);
   EXPECT_EQ(ReceiveAtVm(), expected);
+}
+
+// The datagram has no checksum, and its payload ends with one that the device must finish.
+TEST_F(HostDevicesTest, KernelFinishesATunneledChecksumBeforeTheCopy) {
+  const PacketBuffer inner = BuildOutbound({.payload = "tunneled"});
+  const auto build_outer = [](const PacketBuffer& payload) {
+    PacketBuffer outer = BuildOutbound(
+        {.protocol = Protocol::kUdp, .payload = std::string(payload.begin(), payload.end())});
+    Store16(&outer[packet::ipv4::kMinHeaderSize + packet::udp::kChecksumOffset], 0);
+    return outer;
+  };
+  PacketBuffer partial = inner;
+  TapHeaders headers = PrepareOffload(partial, 0);
+  headers.checksum_start += packet::ipv4::kMinHeaderSize + packet::udp::kHeaderSize;
+  SendFromVm(build_outer(partial), headers);
+  EXPECT_EQ(ReceiveBodies(1), std::vector(1, build_outer(inner)));
+  Buffer last_copy;
+  path_->copies().VisitCopies(RouterId{0}, std::nullopt, Time(), [&](Time, Bytes datagram) {
+    last_copy.assign(datagram.begin() + sizeof(AttachedHeader), datagram.end());
+  });
+  EXPECT_EQ(last_copy, build_outer(inner));
+}
+
+TEST_F(HostDevicesTest, KernelTellsUdpFragmentationFromSegmentation) {
+  constexpr uint8_t kFragmentationType = 3;
+  PacketBuffer large =
+      BuildOutbound({.protocol = Protocol::kUdp, .payload = std::string(3000, 'x')});
+  SendFromVm(large, {1, kFragmentationType, ETH_HLEN + 28, 1200, ETH_HLEN + 20,
+                     packet::udp::kChecksumOffset});
+  std::vector<packet::PacketKind> kinds;
+  while (kinds.size() < 3 && WaitForInput(path_->GetEventDescriptor())) {
+    path_->ReadEvents([&](const AgentEvent& event, Bytes packet) {
+      if (event.kind == AgentEvent::Kind::kVmPacket)
+        kinds.push_back(packet::ParsePacket(packet).kind);
+    });
+  }
+  EXPECT_EQ(kinds, std::vector(3, packet::PacketKind::kFragment));
 }
 
 TEST_F(HostDevicesTest, CopiesEqualTheNewestDatagrams) {

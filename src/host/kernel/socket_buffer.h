@@ -45,6 +45,16 @@ class SocketBuffer {
     return bpf::CallHelper<BPF_FUNC_skb_change_tail>(context_, size, uint64_t{0}) == 0;
   }
 
+  // Whether the frame's sender has left a checksum to the device, in which case the kernel ignores
+  // a change of any checksum's data. Overwrites the source MAC address.
+  bool HasPartialChecksum() const {
+    uint16_t field = 0;
+    return !WriteBytes<sizeof(field)>(ETH_ALEN, sizeof(field), &field) ||
+           bpf::CallHelper<BPF_FUNC_l4_csum_replace>(context_, uint64_t{ETH_ALEN}, uint64_t{0},
+                                                     uint64_t{1}, sizeof(field)) != 0 ||
+           !CopyBytes<sizeof(field)>(ETH_ALEN, sizeof(field), &field) || field == 0;
+  }
+
   // Returns the TC action that sends the frame on an interface, or that has that receive it.
   static int Redirect(uint64_t interface_index, uint64_t flags = 0) {
     return bpf::CallHelper<BPF_FUNC_redirect, int>(interface_index, flags);
