@@ -5,7 +5,7 @@ import json
 import pytest
 
 from harness.churn import assert_delivery
-from harness.taps import connect_pair, get_problems, has_egress, run_script
+from harness.taps import connect_pair, get_problems, run_script, wait_for_egress
 from harness.waiting import wait_until
 
 VM = "vm-1-0"
@@ -59,7 +59,7 @@ def test_agent_delivers_replies_behind_a_filter_with_the_first_priority(cluster)
     run_on_host(cluster, f"tc filter add dev eth0 ingress priority 1 {ACCEPT_ALL}")
     wait_until(lambda: "eth0" in get_problems(cluster).get("host_underlay_bypassed", ""),
                "status names the device")
-    assert has_egress(cluster, VM)
+    wait_for_egress(cluster, VM)
     run_on_host(cluster, "tc filter del dev eth0 ingress priority 1")
     wait_until(lambda: "host_underlay_bypassed" not in get_problems(cluster), "the problem ends")
     assert "xdp" in run_on_host(cluster, "ip link show eth0")

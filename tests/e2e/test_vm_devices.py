@@ -12,7 +12,7 @@ from harness.churn import assert_delivery
 from harness.cluster import BINARY, SERVER_ADDRESS, run_command
 from harness.known_issues import check_promise, known_issue
 from harness.taps import (PORT, add_tap_guest, attach_guest, connect_pair, create_tap_device,
-                          get_problems, has_egress, is_delivered, run_script)
+                          get_problems, is_delivered, run_script, wait_for_egress)
 from harness.vms import get_vm_states
 from harness.waiting import wait_until
 
@@ -81,7 +81,7 @@ def test_filter_that_is_added_without_an_agent_gets_no_frame_first(cluster, add_
         command = f"tc filter add dev tap7 ingress priority {priority} {ACCEPT_ALL}"
         cluster.run_in("host-0", *command.split(), check=False)
     assert not reaches_host(cluster, guest)
-    assert has_egress(cluster, guest)
+    wait_for_egress(cluster, guest)
 
 
 def test_route_to_a_router_through_a_vms_device_leaves_it_confined(cluster, add_guest):
@@ -92,7 +92,7 @@ def test_route_to_a_router_through_a_vms_device_leaves_it_confined(cluster, add_
     cluster.run("reload", "host-0")
     run_script(cluster, "host-0", f"ip route delete {route}")
     cluster.run("reload", "host-0")
-    wait_until(lambda: has_egress(cluster, guest), "the VM has egress")
+    wait_for_egress(cluster, guest)
     assert not reaches_host(cluster, guest)
     assert "host_device_repaired" not in get_problems(cluster)
 
@@ -113,7 +113,7 @@ def test_attach_that_cannot_be_confined_is_refused(cluster, add_guest):
         tc filter add dev tap7 ingress priority 2 {ACCEPT_ALL}""")
     attach_guest(cluster, 7)
     assert not reaches_host(cluster, guest)
-    assert has_egress(cluster, guest)
+    wait_for_egress(cluster, guest)
 
 
 def test_device_has_one_vm_under_any_name(cluster, add_guest):
@@ -145,7 +145,7 @@ def test_deleted_device_fails_the_check_until_it_is_recreated(cluster, add_guest
     assert cluster.run("status", "--check", check=False).returncode == 1
     assert list_program_ids(cluster, "other") == []
     create_tap_device(cluster, 7)
-    wait_until(lambda: has_egress(cluster, guest), "the VM has egress")
+    wait_for_egress(cluster, guest)
     assert not reaches_host(cluster, guest)
     assert "vm_no_device" not in get_problems(cluster)
 
@@ -169,11 +169,11 @@ def test_agent_restores_the_path_of_a_tun_device(cluster):
                               (TUN_VM, f"ip link set {bridge} down"),
                               (TUN_VM, "tc qdisc del dev eth0 clsact")]:
         run_script(cluster, namespace, script)
-        wait_until(lambda: has_egress(cluster, TUN_VM), f"the VM has egress after {script}", 10)
+        wait_for_egress(cluster, TUN_VM)
     run_script(cluster, TUN_VM, "ip link delete eth0")
     wait_until(lambda: "vm_no_device" in get_problems(cluster), "status lists the VM")
     cluster.run("reload", "host-0")
-    assert has_egress(cluster, TUN_VM)
+    wait_for_egress(cluster, TUN_VM)
 
 
 def test_unload_gives_a_tun_device_back(cluster):
@@ -184,7 +184,7 @@ def test_unload_gives_a_tun_device_back(cluster):
     for namespace in ("host-0", TUN_VM):
         assert "nat_" not in run_script(cluster, namespace, "ip link")
     cluster.start_node("host-0")
-    wait_until(lambda: has_egress(cluster, TUN_VM), "the VM has egress")
+    wait_for_egress(cluster, TUN_VM)
 
 
 def test_returned_host_does_not_report_a_vm_that_runs_elsewhere(start_cluster, cleanup):
@@ -201,7 +201,7 @@ def test_returned_host_does_not_report_a_vm_that_runs_elsewhere(start_cluster, c
     wait_until(lambda: get_vm_states(cluster, 7) == {"host-0": "rejected", "host-1": "accepted"},
                "the shards reject the former attachment")
     assert "vm_no_device" not in get_problems(cluster)
-    assert has_egress(cluster, guest)
+    wait_for_egress(cluster, guest)
 
 
 @known_issue("nothing confines a device from the deletion of its filter until the agent's repair")

@@ -8,8 +8,8 @@ import pytest
 
 from harness.churn import assert_delivery
 from harness.cluster import SERVER_ADDRESS
-from harness.taps import (add_tap_guest, attach_guest, connect_pair, has_egress, is_delivered,
-                          run_script)
+from harness.taps import (add_tap_guest, attach_guest, connect_pair, is_delivered,
+                          run_script, wait_for_egress)
 from harness.waiting import wait_until
 
 IP_MTU_DISCOVER = 10
@@ -44,6 +44,13 @@ def build_request(frame_type, operation, mac_address, target_address):
         socket.inet_aton(target_address))
 
 
+def silence_guest(cluster, guest, arp_ignore):
+    """Any frame of its own would show its MAC address."""
+    run_script(cluster, guest, f"""
+        sysctl net.ipv4.conf.eth0.arp_ignore={arp_ignore} net.ipv6.conf.eth0.disable_ipv6=1
+        ip neighbor replace 169.254.0.1 lladdr 02:00:a9:fe:00:01 dev eth0""")
+
+
 def forget_mac_address(cluster):
     """As a move does. The VM keeps its flows."""
     run_script(cluster, "host-0", "ip link add spare type veth peer name spare-peer")
@@ -56,9 +63,7 @@ def test_server_reaches_a_moved_vm_that_ignores_the_gateways_arp_requests(cluste
     guest = add_guest(7)
     attach_guest(cluster, 7)
     client, server = connect_pair(cluster, guest)
-    run_script(cluster, guest, """
-        sysctl net.ipv4.conf.eth0.arp_ignore=2 net.ipv6.conf.eth0.disable_ipv6=1
-        ip neighbor replace 169.254.0.1 lladdr 02:00:a9:fe:00:01 dev eth0""")
+    silence_guest(cluster, guest, arp_ignore=2)
     forget_mac_address(cluster)
     assert_delivery(server, client)
 
@@ -86,7 +91,7 @@ def test_errors_for_a_shaped_vm_do_not_stop_those_for_another(cluster, add_guest
     guests = {number: add_guest(number) for number in (7, 8)}
     for number, guest in guests.items():
         attach_guest(cluster, number)
-        assert has_egress(cluster, guest)
+        wait_for_egress(cluster, guest)
     run_script(cluster, "host-0", "tc qdisc add dev tap7 root tbf rate 8bit burst 2k limit 1m")
     destination = (SERVER_ADDRESS, 7000)
     with open_sender(guests[7]) as flood, open_sender(guests[8]) as sender:
@@ -113,7 +118,7 @@ def test_hypervisors_announcement_does_not_replace_the_vms_mac_address(cluster, 
     guest = add_guest(7)
     attach_guest(cluster, 7)
     client, server = connect_pair(cluster, guest)
-    run_script(cluster, guest, "sysctl net.ipv4.conf.eth0.arp_ignore=8")
+    silence_guest(cluster, guest, arp_ignore=8)
     forget_mac_address(cluster)
     with open_packet_socket(cluster, guest) as packet_socket:
         packet_socket.send(build_request(RARP_TYPE, 3, OTHER_MAC, "0.0.0.0"))

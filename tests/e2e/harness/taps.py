@@ -4,6 +4,7 @@ import contextlib
 import socket
 
 from harness.cluster import SERVER_ADDRESS, Cluster, Result, run_command
+from harness.waiting import wait_until
 
 PORT = 7000
 
@@ -76,6 +77,10 @@ def has_egress(cluster: Cluster, guest: str) -> bool:
             return client.recv(1) == b"y"
         except OSError:
             return False
+
+
+def wait_for_egress(cluster: Cluster, guest: str) -> None:
+    wait_until(lambda: has_egress(cluster, guest), f"{guest} has egress", 10)
 
 
 def run_script(cluster: Cluster, namespace: str, script: str) -> str:
