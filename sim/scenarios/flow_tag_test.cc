@@ -1,10 +1,10 @@
 // A replica tells a flow from the next one on its tuple. See journal/flow-tags.md.
 
-#include <gtest/gtest-spi.h>
-
+#include "packet/fragmenter.h"
 #include "policy/rule_changes.h"
 #include "shard/shard_worker.h"
 #include "sim/scenarios/lease_scenario.h"
+#include "sim/scenarios/raw_flow.h"
 #include "store/actions.h"
 #include "store/queries.h"
 
@@ -253,55 +253,6 @@ INSTANTIATE_TEST_SUITE_P(Protocols, ReboundTupleTest,
                          testing::Values(Protocol::kTcp, Protocol::kUdp),
                          [](const auto& info) { return std::string(GetName(info.param)); });
 
-// As ReboundTupleTest, but a connection has the first entry of the VM's share, and the host falls
-// back to A within the confirmation timeout.
-void SendOnAReboundTuple(uint32_t vm_flow_count) {
-  Options options = MakeLongLeaseOptions();
-  options.has_single_homed_hosts = false;
-  options.vm_limits.flow_count = vm_flow_count;
-  options.shard.replication.confirmation_timeout = 10s;
-  options.shard.slice.nat.timeouts.tcp_established = 1h;
-  options.shard.slice.nat.timeouts.udp = 6s;
-  LeaseScenario sim(options);
-  ASSERT_TRUE(sim.AuditFlow(sim.ConnectFlow(sim.PlaceOnSlice({sim.GetVm()}, SliceId{2}))));
-  const FlowSpec spec = MakeFixedPortSpec(sim, Protocol::kUdp);
-  const Flow& first = sim.ConnectFlow(spec);
-  sim.RunFor(5s);
-  const Network::RuleId edge_cut = sim.CutLinks({Node::Router(0)}, {kAllHosts, kUpstream});
-  sim.DeposeUnawareOwner();
-  sim.RunFor(2s);
-  sim.store().ExecuteTransaction(
-      store::PlanRemoval(*sim.store().state(), kShardA.ToShardId(), /*discard_sessions=*/true)
-          .value());
-  sim.RunFor(3s);
-  const Flow& next = sim.ConnectFlow(spec);
-  ASSERT_TRUE(next.is_established);
-  ASSERT_NE(next.public_endpoint, first.public_endpoint);
-  sim.network().RemoveRule(edge_cut);
-  sim.CutLinks({Node::Router(1)}, {kAllHosts});
-  sim.RunFor(2s);
-  sim.traffic().SendPacket(next, Side::kVm);
-  sim.RunFor(100ms);
-}
-
-// A known issue, so the test has an expected failure. Neither flow has a tag.
-TEST(FlowTagTest, FlowBeyondItsVmsShareKeepsItsEndpointOnAReboundTuple) {
-  SendOnAReboundTuple(/*vm_flow_count=*/10);
-  testing::TestPartResultArray failures;
-  {
-    const testing::ScopedFakeTestPartResultReporter reporter(&failures);
-    SendOnAReboundTuple(/*vm_flow_count=*/1);
-  }
-  ASSERT_GT(failures.size(), 0);
-  // The replica checker then reports that the slice's replicas lack the first flow's endpoint.
-  for (int index = 0; index < failures.size(); ++index) {
-    EXPECT_PRED_FORMAT2(
-        testing::IsSubstring,
-        index == 0 ? "P0: the public endpoint of flow 2 " : "lacks the translated session",
-        failures.GetTestPartResult(index).message());
-  }
-}
-
 // The flows' tags are those of their sessions again before the store and a replica are lost.
 void ExpectLongLeaseAfter(const std::function<void(LeaseScenario&)>& change_host) {
   Options options = MakeLongLeaseOptions();
@@ -334,23 +285,54 @@ TEST(FlowTagTest, MoveCopiesTheTags) {
   });
 }
 
-TEST(FlowTagTest, FlowBeyondItsVmsShareNeedsAConfirmedReplica) {
-  for (const Node lost_shard : {kShardA, kShardB}) {
-    Options options = MakeLongLeaseOptions();
-    options.vm_limits.flow_count = 1;
-    options.shard.replication.confirmation_timeout = 4s;
-    options.shard.slice.nat.timeouts.udp = 1h;
-    LeaseScenario sim(options);
-    const Flow& tagged = sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kUdp));
-    const Flow& untagged = sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kUdp));
-    sim.CutLinks({kAllShards}, {kStore});
-    sim.cluster().CrashNode(lost_shard);
-    sim.RunFor(1s);
-    EXPECT_TRUE(sim.ProbeFlow(untagged, Side::kVm));
-    sim.RunFor(4s);
-    EXPECT_FALSE(sim.ProbeFlow(untagged, Side::kVm));
-    EXPECT_TRUE(sim.ProbeFlow(tagged, Side::kVm));
+Options MakeOneEntryOptions() {
+  Options options = MakeLongLeaseOptions();
+  options.vm_limits.flow_count = 1;
+  options.shard.replication.confirmation_timeout = 10s;
+  options.shard.slice.nat.timeouts.udp = 1h;
+  return options;
+}
+
+TEST(FlowTagTest, FlowBeyondItsVmsShareIsNotAdmitted) {
+  LeaseScenario sim(MakeOneEntryOptions());
+  ASSERT_TRUE(sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kUdp)).is_established);
+  for (const Protocol protocol : {Protocol::kUdp, Protocol::kIcmp}) {
+    EXPECT_FALSE(sim.ConnectFlow(sim.MakeFlowSpec(protocol)).is_established);
   }
+  EXPECT_EQ(sim.cluster().GetCounter(kShardA, "shard.dropped.vm_flow_limit"), 2);
+}
+
+TEST(FlowTagTest, EstablishedFlowContinuesWithoutRoomForItsEntry) {
+  LeaseScenario sim(MakeOneEntryOptions());
+  const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kUdp));
+  sim.cluster().CrashNode(Node::Host(0));
+  sim.cluster().StartNode(Node::Host(0));
+  sim.RunFor(1s);
+  ASSERT_TRUE(sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kUdp)).is_established);
+  EXPECT_TRUE(sim.AuditFlow(flow));
+}
+
+// Its first packet has fragments, so it is admitted. The next flow on its tuple would look the
+// same.
+TEST(FlowTagTest, DeposedOwnerTranslatesNoPacketWithoutATag) {
+  LeaseScenario sim(MakeOneEntryOptions());
+  const FlowSpec spec = MakeFixedPortSpec(sim, Protocol::kUdp);
+  ASSERT_TRUE(sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kUdp)).is_established);
+  const packet::PacketBuffer datagram =
+      packet::BuildPacket({.protocol = Protocol::kUdp,
+                           .source = {spec.vm.address, spec.inside_port},
+                           .destination = spec.remote,
+                           .payload = std::string(100, 'x')});
+  packet::ForEachFragment(packet::ParsePacket(datagram), /*mtu=*/68, [&](Bytes fragment) {
+    sim.cluster().SendFromVm(spec.vm.id, {fragment.begin(), fragment.end()});
+  });
+  ASSERT_FALSE(CollectRawPackets(sim).empty());
+  sim.cluster().SendFromVm(spec.vm.id, datagram);
+  ASSERT_EQ(CollectRawPackets(sim).size(), 1);
+  sim.DeposeUnawareOwner();
+  sim.cluster().SendFromVm(spec.vm.id, datagram);
+  sim.RunFor(1s);
+  EXPECT_TRUE(CollectRawPackets(sim).empty());
 }
 
 TEST(FlowTagTest, SecondSynStallsNoConnectionWhileItsOwnerHasNoBuddy) {

@@ -61,7 +61,6 @@ struct SliceState {
   uint64_t time_ns = 0;
   TableId table = 0;
   bool has_lease = false;
-  bool is_confirmed = false;  // See SliceEntry::unconfirmed_seconds.
   bool is_complete = false;
   uint8_t ip_id_parity = 0;
 };
@@ -78,11 +77,7 @@ class TableReader {
     if (slice == nullptr) return {};
     // In this order, so that the lease of a new table is never applied to the previous one.
     const uint64_t lease_end_ns = tunnel::LoadShared(slice->lease_end_ns);
-    const uint64_t unconfirmed_ns =
-        tunnel::LoadShared(slice->unconfirmed_seconds) * uint64_t{1'000'000'000};
-    SliceState state{.time_ns = now_ns,
-                     .has_lease = now_ns < lease_end_ns,
-                     .is_confirmed = now_ns + unconfirmed_ns < lease_end_ns};
+    SliceState state{.time_ns = now_ns, .has_lease = now_ns < lease_end_ns};
     state.table = tunnel::LoadShared(slice->table);
     state.is_complete = tunnel::LoadShared(slice->is_complete);
     state.ip_id_parity = tunnel::LoadShared(slice->ip_id_parity);

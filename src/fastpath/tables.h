@@ -42,9 +42,7 @@ struct alignas(32) SliceEntry {
   bool is_complete;               // The worker needs no packet that matches no session of `table`.
   uint8_t ip_id_parity;           // 0 or 1, and different on the two replicas.
   bool has_writer;                // Only for the worker.
-  // In this last part of the lease the replica is unconfirmed, and translates no outbound packet
-  // without a number or tag. Such a packet may be of a later flow than its session's.
-  uint16_t unconfirmed_seconds;
+  uint16_t reserved;
   CoarseTime last_packet_time;  // Of any session.
   // Under this map version, or none if it is 0, no other slice has a session of this slice's
   // buckets.

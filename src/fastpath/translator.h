@@ -183,9 +183,7 @@ class Translator {
   // This replica may be deposed, and the packet's flow may have another endpoint.
   bool HasOtherFlowTag(const tunnel::AttachedHeader& header) const {
     if (header.GetConnectionNumber().IsSet()) return false;
-    const tunnel::FlowTag tag = header.GetFlowTag();
-    return tag != match_.connection_number.counter_low ||
-           (tag == tunnel::kUnknownFlowTag && !slice_.is_confirmed);
+    return header.GetFlowTag() != match_.connection_number.counter_low;
   }
 
   // A datagram that misses the table may instead belong to a session that only the worker can find.

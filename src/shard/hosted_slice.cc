@@ -25,10 +25,6 @@ bool IsFragment(const SliceInput& input) {
          packet::ParsePacket(input.bytes).kind == packet::PacketKind::kFragment;
 }
 
-Time GetConfirmationEndTime(const WorkerContext& context, const replication::Replica& replica) {
-  return replica.GetConfirmationTime() + context.config.replication.GetConfirmationTimeout();
-}
-
 nat::Direction GetDirection(const SliceInput& input) {
   return input.kind == Kind::kOutboundPacket ? nat::Direction::kOutbound : nat::Direction::kInbound;
 }
@@ -195,8 +191,7 @@ void HostedSlice::HandleClusterChange() {
 void HostedSlice::PublishLease() {
   const store::SliceRecord& record = replica_.GetRecord();
   const ShardId greatest = std::max(record.owner.shard, record.buddy.value_or(record.owner).shard);
-  fast_slice_.SetLease(replica_.GetTranslationEndTime(), context_.config.id == greatest,
-                       GetConfirmationEndTime(context_, replica_));
+  fast_slice_.SetLease(replica_.GetTranslationEndTime(), context_.config.id == greatest);
 }
 
 Time HostedSlice::PollFastSlice() {
@@ -248,10 +243,6 @@ bool HostedSlice::TryTranslateWithoutOwner(const SliceInput& input) {
   const Duration takeover_timeout = context_.config.link.max_packet_age * 2 / 3;
   if (owner_silent_since_ > now - takeover_timeout || input.kind == Kind::kMessage ||
       replica_.GetRole() != replication::Role::kBuddy || now >= replica_.GetTranslationEndTime()) {
-    return false;
-  }
-  if (input.kind == Kind::kOutboundPacket && !input.header.marks.IdentifiesFlow() &&
-      now >= GetConfirmationEndTime(context_, replica_)) {
     return false;
   }
   packet_buffer_.assign(input.bytes.begin(), input.bytes.end());

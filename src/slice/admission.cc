@@ -21,6 +21,18 @@ constexpr Duration kPacingTolerance = 10ms;
 
 QueueKey GetQueueKey(TenantId tenant) { return {WaitCause::kAdmission, ToNumber(tenant)}; }
 
+bool IsUntaggedDatagram(const TransitPacket& packet) {
+  return !packet.view.IsInitialSyn() && !packet.header.marks.IdentifiesFlow();
+}
+
+// Every session gets a tag, so that a packet without one never passes without a barrier.
+tunnel::ConnectionNumber GetFirstNumber(const TransitPacket& packet,
+                                        tunnel::ConnectionNumber previous = {}) {
+  tunnel::PacketMarks marks = packet.header.marks;
+  if (IsUntaggedDatagram(packet)) marks.flow_tag = tunnel::kLostFlowTag;
+  return fastpath::GetSessionNumber(marks, previous);
+}
+
 }  // namespace
 
 Admission::Admission(SliceContext& context, Epoch epoch, replication::Log& log,
@@ -71,6 +83,11 @@ bool Admission::IsAdmitted(const packet::FlowKey& flow) const {
 
 void Admission::AdmitPacket(Time now, const TransitPacket& packet) {
   SHARDNAT_CHECK(packet.CanOpenSession());
+  // Its host has no room for an entry, and cannot tell that the flow is new. A fragment lacks the
+  // tag also if it has overtaken the first one.
+  if (IsUntaggedDatagram(packet) && packet.view.fragment_size == 0) {
+    return context_.drops.Add(Drop::kVmFlowLimit);
+  }
   const TenantId tenant = packet.header.tenant;
   if (packet.header.marks.connection_number.IsSet() &&
       context_.output.TryDropStalePacket(packet.header)) {
@@ -112,9 +129,8 @@ void Admission::CreateSession(Time now, const TransitPacket& packet) {
   const bool must_refer = table_.MustRefer(packet.header.tenant);
   if (nat::Session* ended_session = sessions_.FindByFlow(packet.GetFlow())) {
     if (!MayReuseAddress(*ended_session)) return ReplaceEndedSession(now, packet, *ended_session);
-    logger_.ReviveSession(
-        now, *ended_session,
-        fastpath::GetSessionNumber(packet.header.marks, ended_session->connection_number));
+    logger_.ReviveSession(now, *ended_session,
+                          GetFirstNumber(packet, ended_session->connection_number));
     queues_.PushPacket(now, {WaitCause::kNumberCommit}, packet, log_.AppendBarrier());
     return quotas_.RecordNewSession(now, ended_session->tenant);
   }
@@ -160,8 +176,7 @@ void Admission::ReplaceEndedSession(Time now, const TransitPacket& packet, nat::
 const nat::Session* Admission::BindPort(Time now, const TransitPacket& packet) {
   if (closure_.IsClosed()) return nullptr;
   return logger_
-      .Create(now, packet.GetFlow(), packet.header.vm,
-              fastpath::GetSessionNumber(packet.header.marks), GetReferrer(packet),
+      .Create(now, packet.GetFlow(), packet.header.vm, GetFirstNumber(packet), GetReferrer(packet),
               [&](Endpoint endpoint) { return closure_.IsWithheld(now, endpoint); })
       .session;
 }

@@ -29,6 +29,7 @@ std::string_view GetName(Drop drop) {
       "wait_queue_full",
       "malformed_slice_message",
       "unusable_copy",
+      "vm_flow_limit",
   };
   static_assert(kNames.size() == ToNumber(Drop::kCount));
   return kNames[ToNumber(drop)];

@@ -33,6 +33,7 @@ enum class Drop : uint8_t {
   kWaitQueueFull,
   kMalformedSliceMessage,
   kUnusableCopy,  // A replayed copy that would need a new session. See fastpath/copy_rules.h.
+  kVmFlowLimit,   // The first packet of a flow for which its host has no entry.
   kCount,
 };
 

@@ -48,12 +48,7 @@ uint16_t FastSlice::AllocateIpId(Ipv4Address public_address, Ipv4Address remote_
   return fastpath::AllocateIpId(tables_.shard(), public_address, remote_address, ip_id_parity_);
 }
 
-void FastSlice::SetLease(Time end_time, bool ip_id_parity, Time confirmation_end_time) {
-  const auto unconfirmed_duration = std::chrono::ceil<std::chrono::seconds>(
-      end_time > confirmation_end_time ? end_time - std::max(confirmation_end_time, Time()) : 0s);
-  tunnel::StoreShared(
-      tables_.GetEntry<fastpath::SliceEntry>(ToNumber(id_))->unconfirmed_seconds,
-      static_cast<uint16_t>(std::clamp<int64_t>(unconfirmed_duration.count(), 0, UINT16_MAX)));
+void FastSlice::SetLease(Time end_time, bool ip_id_parity) {
   ip_id_parity_ = ip_id_parity;
   slice_writer_.SetIpIdParity(ip_id_parity);
   slice_writer_.SetComplete(!table_->closure().NeedsUnmatchedPackets());

@@ -45,8 +45,7 @@ class FastSlice {
 
   void AddPrefix(Ipv4Prefix prefix) { slice_writer_.AddPrefix(prefix); }
   // See replication::Replica::GetTranslationEndTime(). The replicas' `ip_id_parity` must differ.
-  // From `confirmation_end_time` on, only packets with a number or tag leave.
-  void SetLease(Time end_time, bool ip_id_parity, Time confirmation_end_time = kNever);
+  void SetLease(Time end_time, bool ip_id_parity);
 
   // `message` is from another replica. Returns false if it is malformed.
   bool HandleMessage(Time now, store::ReplicaId sender, Bytes message, MessageSender reply);

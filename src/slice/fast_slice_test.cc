@@ -43,9 +43,11 @@ struct Shard {
     if (!is_outbound) spec.source = std::exchange(spec.destination, public_endpoint);
     const packet::PacketBuffer bytes = packet::BuildPacket(spec);
     tunnel::Buffer datagram =
-        is_outbound ? GetVm().EncapsulateOutbound(
-                          bytes, tunnel::ToCoarseTime(fastpath::ToNanoseconds(replica.now)))
-                    : GetVm().EncapsulateInbound(bytes);
+        is_outbound
+            ? GetVm().EncapsulateOutbound(
+                  bytes, tunnel::ToCoarseTime(fastpath::ToNanoseconds(replica.now)),
+                  spec.protocol == packet::Protocol::kTcp ? tunnel::kUnknownFlowTag : kDatagramTag)
+            : GetVm().EncapsulateInbound(bytes);
     return path.ProcessDatagram(replica.now, datagram).outcome;
   }
 

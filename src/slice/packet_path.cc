@@ -91,13 +91,6 @@ void PacketPath::ChangeSession(Time now, const TransitPacket& packet, nat::Sessi
   if (session.CanTranslate()) tracker_.AdoptIfOutdated(now, session);
 }
 
-// See fastpath::SliceEntry::unconfirmed_seconds.
-bool PacketPath::NeedsConfirmation(Time now, const TransitPacket& packet) const {
-  return packet.IsOutbound() && !packet.header.marks.IdentifiesFlow() &&
-         !packet.has_passed_barrier && packet.view.kind != packet::PacketKind::kIcmpError &&
-         now >= log_.GetConfirmationTime() + context_.confirmation_timeout;
-}
-
 void PacketPath::WaitForNumber(Time now, const TransitPacket& packet, nat::Session& session) {
   // A change that cannot be committed would stall the flow that the session has now.
   if (log_.HasBuddy()) {
@@ -116,7 +109,6 @@ void PacketPath::ExecuteVerdict(Time now, PacketVerdict verdict, TransitPacket& 
   };
   switch (verdict) {
     case PacketVerdict::kTranslate:
-      if (NeedsConfirmation(now, packet)) return WaitForNumber(now, packet, get_session());
       tracker_.TrackPacket(now, get_session(), packet.view, packet.direction);
       return packet.IsOutbound() ? emitter_.TranslateOutbound(packet, get_session())
                                  : emitter_.TranslateInbound(packet, get_session());

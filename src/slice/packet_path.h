@@ -43,7 +43,6 @@ class PacketPath {
  private:
   void HandleFragment(Time now, TransitPacket& packet);
   void ChangeSession(Time now, const TransitPacket& packet, nat::Session& session);
-  bool NeedsConfirmation(Time now, const TransitPacket& packet) const;
   void WaitForNumber(Time now, const TransitPacket& packet, nat::Session& session);
   // `session` is that for which `verdict` was given.
   void ExecuteVerdict(Time now, PacketVerdict verdict, TransitPacket& packet,

@@ -13,11 +13,15 @@ TEST(SplitLookupTest, OnlyAVmsOwnFragmentsLeaveAsFragments) {
     owner.ReceiveFromVm(MakeDatagram());
     owner.CommitLog();
     owner.egress.clear();
-    packet::SplitIntoFragments(
-        packet::BuildPacket(MakeDatagram(std::string(1300, 'x'))), /*mtu=*/1200, [&](Bytes bytes) {
-          owner.ReceivePacket(nat::Direction::kOutbound,
-                              {.vm = kVm, .tenant = kTenant, .is_split = is_split}, bytes);
-        });
+    packet::SplitIntoFragments(packet::BuildPacket(MakeDatagram(std::string(1300, 'x'))),
+                               /*mtu=*/1200, [&](Bytes bytes) {
+                                 owner.ReceivePacket(nat::Direction::kOutbound,
+                                                     {.vm = kVm,
+                                                      .tenant = kTenant,
+                                                      .marks = {.flow_tag = kDatagramTag},
+                                                      .is_split = is_split},
+                                                     bytes);
+                               });
     EXPECT_EQ(owner.egress.size(), is_split ? 1 : 2);
   }
 }

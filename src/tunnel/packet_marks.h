@@ -41,7 +41,8 @@ using FlowTag = uint32_t;
 inline constexpr FlowTag kUnknownFlowTag = 0;
 // In place of a TCP connection's tag: its host knows that it was idle for its whole timeout.
 inline constexpr FlowTag kExpiredFlowTag = UINT32_MAX;
-// Only in a reachability answer: the connection has packets, and its host has met it in mid-stream.
+// No packet has it. A reachability answer does for a connection that its host has met in
+// mid-stream, and a session whose first packet had no tag.
 inline constexpr FlowTag kLostFlowTag = UINT32_MAX - 1;
 
 struct PacketMarks {

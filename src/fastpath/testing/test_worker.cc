@@ -49,13 +49,14 @@ packet::PacketBuffer TestFlow::BuildInboundPacket(packet::PacketSpec spec) const
   return packet::BuildPacket(spec);
 }
 
-tunnel::Buffer TestFlow::EncapsulateOutbound(Bytes packet, CoarseTime send_time) const {
+tunnel::Buffer TestFlow::EncapsulateOutbound(Bytes packet, CoarseTime send_time,
+                                             tunnel::FlowTag flow_tag) const {
+  tunnel::AttachedHeader header{
+      .hop = {.slice = binding.slice}, .attachment = attachment, .stamp = {.send_time = send_time}};
+  header.SetMarks({.flow_tag = flow_tag});
   tunnel::Buffer datagram;
-  tunnel::AppendAttachedDatagram(tunnel::Type::kOutbound,
-                                 {.hop = {.slice = binding.slice},
-                                  .attachment = attachment,
-                                  .stamp = {.send_time = send_time}},
-                                 GetLocation().key, packet, datagram);
+  tunnel::AppendAttachedDatagram(tunnel::Type::kOutbound, header, GetLocation().key, packet,
+                                 datagram);
   return datagram;
 }
 

@@ -33,7 +33,8 @@ struct TestFlow {
   packet::PacketBuffer BuildOutboundPacket(packet::PacketSpec spec = {}) const;
   packet::PacketBuffer BuildInboundPacket(packet::PacketSpec spec = {}) const;
   // The datagram that the VM's host sends for `packet`.
-  tunnel::Buffer EncapsulateOutbound(Bytes packet, CoarseTime send_time = 0) const;
+  tunnel::Buffer EncapsulateOutbound(Bytes packet, CoarseTime send_time = 0,
+                                     tunnel::FlowTag flow_tag = tunnel::kUnknownFlowTag) const;
   // A replayed copy of that datagram.
   tunnel::Buffer EncapsulateCopy(Bytes packet, uint32_t age_us, bool is_first_data = false) const;
   // The datagram that a router sends for `packet`.

@@ -115,6 +115,8 @@ void ScriptedReplica::ReceivePacket(nat::Direction direction, PacketHeader heade
 }
 
 void ScriptedReplica::ReceiveFromVm(const packet::PacketSpec& spec, PacketHeader header) {
+  if (spec.protocol != packet::Protocol::kTcp && !header.marks.IdentifiesFlow())
+    header.marks.flow_tag = kDatagramTag;
   ReceivePacket(nat::Direction::kOutbound, header, packet::BuildPacket(spec));
 }
 

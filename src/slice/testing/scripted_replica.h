@@ -18,6 +18,7 @@ inline constexpr SliceId kSliceB{1};
 inline constexpr SliceId kSliceC{2};
 inline constexpr TenantId kTenant{1};
 inline constexpr VmId kVm{1};
+inline constexpr tunnel::FlowTag kDatagramTag = 1;  // The default of ReceiveFromVm().
 inline constexpr Endpoint kInside{Ipv4Address::FromOctets(10, 0, 0, 2), 40'000};
 inline constexpr Endpoint kRemote{Ipv4Address::FromOctets(203, 0, 113, 1), 443};
 
