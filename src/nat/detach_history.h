@@ -19,9 +19,13 @@ class DetachHistory {
   // A detach also applies to the slices that the worker comes to own within this time.
   static constexpr Duration kRetention = 1h;
 
-  void RecordDetach(Time now, VmId vm);
-  // Exempts the sessions of `vm` that have `tenant` and `inside_address` from its earlier detaches.
-  void RecordAttachment(VmId vm, TenantId tenant, Ipv4Address inside_address);
+  // `move_counter` is that of the last attachment that the detach ends.
+  void RecordDetach(Time now, VmId vm, uint32_t move_counter);
+  // Exempts the sessions of `vm` that have `tenant` and `inside_address` from its earlier detaches,
+  // except for connections whose number shows an ended attachment. No host would report their
+  // close.
+  void RecordAttachment(VmId vm, TenantId tenant, Ipv4Address inside_address,
+                        uint32_t move_counter);
   // Calls `handle_detach` for each detach that takes effect. Returns the time of the next call.
   Time Poll(Time now, absl::FunctionRef<void(VmId)> handle_detach);
 
@@ -36,9 +40,11 @@ class DetachHistory {
  private:
   struct VmEntry {
     Time effective_time;  // Of the last detach.
+    uint32_t ended_move_counter = 0;
     bool is_attached = false;
-    TenantId tenant{};  // These two are those of the attachment.
+    TenantId tenant{};  // These three are those of the attachment.
     Ipv4Address inside_address;
+    uint32_t move_counter = 0;
   };
   struct Detach {
     Time effective_time;

@@ -21,7 +21,7 @@ TEST(DetachScanTest, DetachEndsOnlyItsVmsSessionsWhileOthersChange) {
   owner.CommitLog(now);
   owner.RunTimers(now += 1s);
 
-  detaches.RecordDetach(now, VmId{0});
+  detaches.RecordDetach(now, VmId{0}, /*move_counter=*/0);
   detaches.Poll(now += DetachHistory::kDelay, [&](VmId vm) { owner.expiry().HandleDetach(vm); });
   owner.Poll(now);
   // The scan has stopped among these.

@@ -102,7 +102,7 @@ TEST_F(SessionEndTest, RevivedSessionCountsAgainAndOutlivesTheLease) {
 TEST_F(SessionEndTest, RevokedDeleteOfADetachedVmsSessionIsRepeatedAfterTheLease) {
   DetachHistory detaches;
   owner_->expiry().SetDetachHistory(detaches);
-  detaches.RecordDetach(now_, VmId{1});
+  detaches.RecordDetach(now_, VmId{1}, /*move_counter=*/0);
   RunFor(DetachHistory::kDelay);
   owner_->expiry().HandleDetach(VmId{1});
   owner_->RunTimers(now_);

@@ -52,13 +52,14 @@ void VmDirectory::UpdateDetaches(Time now, const VmRecord* old_record, const VmR
   if (old_record != nullptr && !old_record->is_detached &&
       (record == nullptr || record->tenant != old_record->tenant ||
        record->inside_address != old_record->inside_address)) {
-    detaches_.RecordDetach(now, old_record->id);
+    detaches_.RecordDetach(now, old_record->id, old_record->move_counter);
   }
   if (record == nullptr) return;
   if (record->is_detached) {
-    detaches_.RecordDetach(now, record->id);
+    detaches_.RecordDetach(now, record->id, record->move_counter);
   } else {
-    detaches_.RecordAttachment(record->id, record->tenant, record->inside_address);
+    detaches_.RecordAttachment(record->id, record->tenant, record->inside_address,
+                               record->move_counter);
   }
 }
 
@@ -74,7 +75,8 @@ void VmDirectory::HandleRecordChange(VmId vm, const store::VmRecord* record) {
   }
   if (const auto newer = observed_.find(vm); newer != observed_.end()) {
     const VmLocation& location = newer->second;
-    detaches_.RecordAttachment(vm, location.attachment.tenant, location.inside_address);
+    detaches_.RecordAttachment(vm, location.attachment.tenant, location.inside_address,
+                               location.attachment.move_counter);
   } else if (record == nullptr || record->is_detached) {
     EraseEntry(vm);
   }
@@ -175,7 +177,8 @@ bool VmDirectory::Observe(const VmLocation& sender) {
   }
   InvalidateLocation(vm);
   if (record != nullptr)
-    detaches_.RecordAttachment(vm, sender.attachment.tenant, sender.inside_address);
+    detaches_.RecordAttachment(vm, sender.attachment.tenant, sender.inside_address,
+                               sender.attachment.move_counter);
   handle_change_(vm);
   return true;
 }
@@ -204,7 +207,7 @@ void VmDirectory::ImportLocation(Time now, const tunnel::AttachmentMessage& loca
   const VmRecord* record = store::FindVmRecord(records_, vm);
   if (record != nullptr && record->is_detached && !observed_.contains(vm) &&
       record->move_counter == location.attachment.move_counter && !detaches_.IsDetached(vm)) {
-    detaches_.RecordDetach(now, vm);
+    detaches_.RecordDetach(now, vm, record->move_counter);
   }
 }
 
