@@ -76,6 +76,40 @@ TEST(DetachTest, ShardThatStartsAfterTheDetachEndsTheSessionsThatItInherits) {
   sim.AuditAllFlows();
 }
 
+TEST(DetachTest, AttachAtOnceSavesNoEarlierConnection) {
+  OwnershipScenario sim;
+  const Flow& earlier = sim.ConnectFlow(sim.MakeFlowSpec());
+  sim.cluster().DetachVm(sim.GetVm());
+  sim.traffic().AbandonFlow(earlier);
+  sim.RunFor(100ms);
+  // The simulator raises the move counter only for a VM that is attached.
+  for (int count = 0; count < 2; ++count) sim.cluster().MoveVm(sim.GetVm(), Node::Host(1));
+  sim.RunFor(100ms);
+  const Flow& later = sim.ConnectFlow(sim.MakeFlowSpec());
+  sim.RunFor(2s);
+  EXPECT_EQ(sim.cluster().ListSessions(kShardA, sim.kSlice).size(), 1);
+  EXPECT_TRUE(sim.AuditFlow(later));
+}
+
+TEST(DetachTest, RepliesKeepNoSessionOfAVmWithoutADevice) {
+  Options options;
+  options.shard.slice.nat.timeouts.udp = 4s;
+  OwnershipScenario sim(options);
+  const Flow& connection = sim.ConnectFlow(sim.MakeFlowSpec());
+  const Flow& stream = sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kUdp));
+  const auto count_sessions_after_replies = [&](bool has_device) {
+    sim.cluster().GetCore<host::HostAgent>(Node::Host(0)).SetHasDevice(sim.GetVm().id, has_device);
+    for (const Time end = sim.now() + 16s; sim.now() < end; sim.RunFor(200ms)) {
+      sim.traffic().SendPacket(stream, Side::kServer);
+    }
+    return sim.cluster().ListSessions(kShardA, sim.kSlice).size();
+  };
+  EXPECT_EQ(count_sessions_after_replies(/*has_device=*/true), 2);
+  sim.traffic().AbandonFlow(stream);
+  EXPECT_EQ(count_sessions_after_replies(/*has_device=*/false), 1);
+  EXPECT_TRUE(sim.AuditFlow(connection));
+}
+
 TEST(DetachTest, RecordedMoveEndsNoSession) {
   DetachScenario sim;
   sim.cluster().MoveVm(sim.GetVm(), Node::Host(1));

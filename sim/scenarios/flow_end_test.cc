@@ -56,6 +56,19 @@ TEST_F(UnansweredConnectTest, NextConnectLeavesADrainedAddress) {
   EXPECT_EQ(SendSyn(2000), source);
 }
 
+// Both sockets survive a middlebox's RST, and answer no probe.
+TEST(IgnoredResetTest, SilentConnectionKeepsItsSession) {
+  OwnershipScenario sim;
+  FlowSpec spec = sim.MakeFlowSpec();
+  spec.inside_port = 40'000;
+  RawFlow flow(sim, spec);
+  sim.traffic().IgnoreProbes();
+  ASSERT_TRUE(flow.IsTranslated(Side::kServer, {.tcp_flags = kRst, .sequence = 1}));
+  sim.RunFor(5min);
+  sim.traffic().TakeRawPackets();  // The host's probes of the server.
+  EXPECT_TRUE(flow.IsTranslated(Side::kServer, {.sequence = 1, .ack = 1}));
+}
+
 // The machine of the connection's owner is lost, so its session keeps its port for the lease.
 class HeldSessionTest : public testing::Test {
  protected:

@@ -4,29 +4,9 @@
 #include <gtest/gtest-spi.h>
 
 #include "sim/scenarios/ownership_scenario.h"
-#include "sim/scenarios/raw_flow.h"
 
 namespace shardnat::sim {
 namespace {
-
-// Both sockets survive a middlebox's RST, and send nothing for `silence`.
-bool IsTranslatedAfterAnIgnoredReset(Duration silence) {
-  OwnershipScenario sim;
-  FlowSpec spec = sim.MakeFlowSpec();
-  spec.inside_port = 40'000;
-  RawFlow flow(sim, spec);
-  sim.traffic().IgnoreProbes();
-  EXPECT_TRUE(flow.IsTranslated(Side::kServer, {.tcp_flags = packet::tcp::kRst, .sequence = 1}));
-  sim.RunFor(silence);
-  sim.traffic().TakeRawPackets();  // The host's probes of the server.
-  return flow.IsTranslated(Side::kServer, {.sequence = 1, .ack = 1});
-}
-
-TEST(OpenCloseIssuesTest, SilentConnectionOutlivesAResetThatItsVmIgnores) {
-  ASSERT_TRUE(IsTranslatedAfterAnIgnoredReset(35s));
-  const bool is_translated = IsTranslatedAfterAnIgnoredReset(45s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_translated), "is_translated");
-}
 
 // The tenant has a cap of 1, and its only connection's VM restarts with its host.
 bool IsFlowAdmittedAfterAReboot(bool detaches_vm) {

@@ -6,12 +6,12 @@
 #include <set>
 
 #include "config/cluster_settings.h"
+#include "host/datapath/tables.h"
 
 namespace shardnat::config {
 namespace {
 
 constexpr uint32_t kMinFlowCapacity = 1024;
-constexpr uint32_t kMaxFlowCapacity = 1 << 24;
 
 }  // namespace
 
@@ -30,9 +30,10 @@ absl::StatusOr<HostConfig> LoadHostConfig(const Source& source) {
   reader.Read("vm_limits.first_packet_rate", core.vm_limits.first_packet_rate);
   reader.Read("vm_limits.flow_count", core.vm_limits.flow_count);
   // One VM gets at most half of the table.
-  config.flow_capacity = std::clamp(2 * core.vm_limits.flow_count, 2'000'000U, kMaxFlowCapacity);
+  config.flow_capacity =
+      std::clamp(2 * core.vm_limits.flow_count, 2'000'000U, host::kMaxFlowCapacity);
   reader.Read("flow_capacity", config.flow_capacity,
-              MakeNumberParser(kMinFlowCapacity, kMaxFlowCapacity));
+              MakeNumberParser(kMinFlowCapacity, host::kMaxFlowCapacity));
   config.flow_capacity = std::bit_ceil(config.flow_capacity);
   reader.Read("underlay.xdp", config.uses_xdp);
   reader.Read("placement.map_delay", core.map_delay);

@@ -320,6 +320,19 @@ TEST_F(CloseRuleTest, ImportRestoresNoResetThatTheVmHasCancelled) {
   EXPECT_EQ(GetPhase(), kOpen);
 }
 
+// The VM's ACK may have crossed the RST, and then no further segment would show the abort.
+TEST_F(CloseRuleTest, ResetThatAnImportDoesNotRestoreStartsProbes) {
+  Connect();
+  SendToVm(tcp::kRst, 500, 0);
+  StartMove();
+  SendFromVm(tcp::kAck, 100, 500);
+  FinishMove();
+  EXPECT_TRUE(
+      flows_.FindEntry({attachment_, MakeTuple(kInside.port, kRemote), packet::Protocol::kTcp})
+          .value()
+          .tcp.NeedsProbe());
+}
+
 TEST_F(CloseRuleTest, DeliversOneRedundantAckAfterEachOtherSegment) {
   SendFromVm(tcp::kAck, 100, 500, "x");
   // Timestamps, and a D-SACK block.

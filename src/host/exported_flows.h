@@ -20,6 +20,13 @@ using TaggedTuple = std::pair<uint64_t, tunnel::FlowTag>;
 struct ExportedFlows {
   std::vector<TaggedTuple> admitted_tuples;  // Of UDP and ping flows that have no other state.
   std::vector<ExportedConnection> connections;
+  uint32_t next_index = 0;  // The ExportPage::first_index of the next page, or 0 after the last.
+};
+
+// A part of the flow table. The default is all of it.
+struct ExportPage {
+  uint32_t first_index = 1;
+  uint32_t max_flow_count = UINT32_MAX;
 };
 
 }  // namespace shardnat::host

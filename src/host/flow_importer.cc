@@ -1,5 +1,7 @@
 #include "host/flow_importer.h"
 
+#include <algorithm>
+
 #include "base/bytes.h"
 
 namespace shardnat::host {
@@ -34,32 +36,66 @@ SerializedFlow SerializeFlow(const FlowEntry& entry) {
 
 }  // namespace
 
-ExportedFlows ExportFlows(const FlowStore& flows, AttachmentKey attachment, bool has_ended) {
+ExportedFlows ExportFlows(const FlowStore& flows, AttachmentKey attachment, bool has_ended,
+                          ExportPage page) {
   ExportedFlows exported;
-  flows.VisitEntries([&](const FlowEntry& entry) {
-    if (entry.id.attachment != attachment) return;
+  for (FlowIndex index = std::max(page.first_index, 1U); index <= flows.header().used_count;
+       ++index) {
+    if (exported.admitted_tuples.size() + exported.connections.size() >= page.max_flow_count) {
+      exported.next_index = index;
+      break;
+    }
+    const FlowSnapshot entry = flows.ReadEntry(index);
+    if (entry.IsFree() || entry.id.attachment != attachment) continue;
     if (!entry.id.IsTcp() && !entry.dns.IsTracking()) {
       exported.admitted_tuples.emplace_back(ToNumber(entry.id.tuple), entry.GetFlowTag());
     } else if (has_ended) {
       exported.connections.emplace_back(ToNumber(entry.id.tuple), SerializeFlow(entry));
     }
-  });
+  }
   return exported;
 }
 
 void FlowImporter::StartImport(Time now, AttachmentKey attachment) {
-  imports_[attachment].deadline = now + kImportTimeout;
+  Import& import = imports_[attachment];
+  import.deadline = now + kImportTimeout;
+  import.is_finished = false;
   flows_.SetImporting(true);
 }
 
+bool FlowImporter::FinishImport(AttachmentKey attachment) {
+  const auto import = imports_.find(attachment);
+  if (import == imports_.end()) return false;
+  import->second = {.deadline = import->second.deadline, .is_finished = true};
+  return true;
+}
+
+FlowImporter::Import* FlowImporter::FindImport(AttachmentKey attachment) {
+  const auto import = imports_.find(attachment);
+  return import == imports_.end() || import->second.is_finished ? nullptr : &import->second;
+}
+
 void FlowImporter::RecordPacketWithoutEntry(const FlowPacket& packet, packet::Direction direction) {
-  const auto import = imports_.find(packet.id.attachment);
-  if (import == imports_.end() || import->second.logs.size() == kMaxLoggedFlowCount) return;
-  PacketLog& log = import->second.logs[{packet.id.tuple, packet.id.protocol}];
+  Import* import = FindImport(packet.id.attachment);
+  if (import == nullptr || import->logs.size() == kMaxLoggedFlowCount) return;
+  PacketLog& log = import->logs[{packet.id.tuple, packet.id.protocol}];
   if (log.size() < kMaxLoggedPacketCount) log.emplace_back(packet, direction);
 }
 
-void FlowImporter::ImportFlows(Time now, AttachmentKey attachment, const ExportedFlows& exported) {
+uint32_t FlowImporter::ImportFlows(Time now, AttachmentKey attachment,
+                                   const ExportedFlows& exported,
+                                   std::span<const AttachmentKey> ended_attachments) {
+  if (const auto import = imports_.find(attachment); import != imports_.end()) {
+    import->second.deadline = now + kImportTimeout;
+  }
+  uint32_t dropped_count = 0;
+  // Returns false if the flow has an entry.
+  const auto insert_entry = [&](const FlowEntry& entry) {
+    EraseEndedEntries(entry.id, ended_attachments);
+    const FlowAction action = flows_.InsertEntry(entry);
+    dropped_count += action == FlowAction::kDropForFullShare;
+    return action != FlowAction::kFailed;
+  };
   for (const auto& [number, tag] : exported.admitted_tuples) {
     const Tuple tuple{number};
     const FlowId id{attachment, tuple,
@@ -67,20 +103,33 @@ void FlowImporter::ImportFlows(Time now, AttachmentKey attachment, const Exporte
     FlowEntry entry = MakeFlowEntry(id, {.now = ToCoarseTime(now)});
     entry.dns.GiveUp();
     entry.flow_tag = tag;
-    if (!flows_.InsertEntry(entry)) flows_.SetFlowTag(id, tag);
+    if (!insert_entry(entry)) flows_.SetFlowTag(id, tag);
   }
-  const auto import = imports_.find(attachment);
-  if (import == imports_.end()) return;
+  const Import* import = FindImport(attachment);
+  if (import == nullptr) return dropped_count;
   for (const ExportedConnection& connection : exported.connections) {
-    ImportConnection(now, attachment, import->second, connection);
+    const std::optional<FlowEntry> entry = RestoreConnection(now, attachment, *import, connection);
+    if (entry && !insert_entry(*entry) && entry->id.IsTcp()) MergeConnection(*entry);
+  }
+  return dropped_count;
+}
+
+// A concurrent move may still export them, so they stay while the table has ample room. Shares are
+// refused from half of its capacity on.
+void FlowImporter::EraseEndedEntries(FlowId id, std::span<const AttachmentKey> ended_attachments) {
+  if (flows_.header().entry_count <= flows_.header().capacity / 4) return;
+  for (const AttachmentKey ended : ended_attachments) {
+    id.attachment = ended;
+    if (const std::optional<FlowSnapshot> entry = flows_.FindEntry(id)) flows_.EraseEntry(*entry);
   }
 }
 
-void FlowImporter::ImportConnection(Time now, AttachmentKey attachment, const Import& import,
-                                    const ExportedConnection& connection) {
+std::optional<FlowEntry> FlowImporter::RestoreConnection(Time now, AttachmentKey attachment,
+                                                         const Import& import,
+                                                         const ExportedConnection& connection) {
   const auto& [tuple, words] = connection;
   const bool is_tcp = words[0] == MakeFormatWord(packet::Protocol::kTcp);
-  if (!is_tcp && words[0] != MakeFormatWord(packet::Protocol::kUdp)) return;
+  if (!is_tcp && words[0] != MakeFormatWord(packet::Protocol::kUdp)) return std::nullopt;
   const FlowId id{attachment, Tuple{tuple},
                   is_tcp ? packet::Protocol::kTcp : packet::Protocol::kUdp};
   const PacketTime time{.now = ToCoarseTime(now)};
@@ -102,9 +151,12 @@ void FlowImporter::ImportConnection(Time now, AttachmentKey attachment, const Im
       }
     }
   }
-  if (flows_.InsertEntry(entry) || !is_tcp) return;
+  return entry;
+}
+
+void FlowImporter::MergeConnection(const FlowEntry& entry) {
   for (int attempt = 0; attempt < kMaxMergeAttemptCount; ++attempt) {
-    std::optional<FlowSnapshot> existing = flows_.FindEntry(id);
+    std::optional<FlowSnapshot> existing = flows_.FindEntry(entry.id);
     if (!existing) return;
     existing->tcp.MergeEarlierState(entry.tcp);
     if (existing->flow_tag == tunnel::kUnknownFlowTag) existing->flow_tag = entry.flow_tag;
@@ -114,7 +166,8 @@ void FlowImporter::ImportConnection(Time now, AttachmentKey attachment, const Im
 
 void FlowImporter::ExpireImports(Time now) {
   std::erase_if(imports_, [&](const auto& entry) { return now >= entry.second.deadline; });
-  flows_.SetImporting(!imports_.empty());
+  flows_.SetImporting(
+      std::ranges::any_of(imports_, [](const auto& entry) { return !entry.second.is_finished; }));
 }
 
 }  // namespace shardnat::host

@@ -28,7 +28,7 @@ constexpr Duration kEntryExtension = 60s;
 // These probes precede a notice that rests on a RST or on a missing ACK. They are sent after 1/4
 // and 3/4 of the closed timeout, and within the 10 s for which conntrack keeps a reset connection.
 constexpr uint8_t kConfirmingProbeCount = 2;
-// The remote endpoint gets all but the first, so a RST outlasts two lost answers.
+// The remote endpoint gets all but the first, so the VM's RST outlasts two lost answers.
 constexpr uint8_t kUnansweredProbeCount = 4;
 constexpr Duration kMaxProbeDelay = 2500ms;
 constexpr uint8_t kMaxProbeCount = 24;
@@ -68,7 +68,8 @@ Duration GetNoticeTimeout(const tunnel::FlowTimeouts& timeouts, FlowPhase phase)
 std::optional<uint8_t> GetProbeCountBeforeNotice(const FlowEntry& entry) {
   if (entry.GetPhase() == FlowPhase::kOpening) return kConfirmingProbeCount;
   if (!entry.tcp.IsClosed() || entry.probes.answer == ProbeAnswer::kRemoteAck) return std::nullopt;
-  return entry.probes.answer == ProbeAnswer::kReset ? kConfirmingProbeCount : kUnansweredProbeCount;
+  if (entry.probes.answer == ProbeAnswer::kReset) return kConfirmingProbeCount;
+  return entry.tcp.IsClosedOnlyByRemote() ? std::nullopt : std::optional(kUnansweredProbeCount);
 }
 
 tunnel::CloseNotice MakeNotice(const FlowEntry& entry) {
@@ -86,6 +87,11 @@ void FlowScanner::SetTimeouts(AttachmentKey attachment, const tunnel::FlowTimeou
   if (std::exchange(flows_.GetAttachment(attachment).timeouts, timeouts) != timeouts) {
     CheckAllEntries();
   }
+}
+
+void FlowScanner::CloseFlows(Time now, AttachmentKey attachment) {
+  flows_.GetAttachment(attachment).closing_end_time = now + kClosingDuration;
+  CheckAllEntries();
 }
 
 void FlowScanner::HandleAck(AttachmentKey attachment, const tunnel::CloseNotice& ack) {
@@ -141,8 +147,13 @@ std::optional<Time> FlowScanner::CheckEntry(Time now, FlowSnapshot& entry) {
   attachment.release_time = kNever;
   if (!attachment.timeouts) return kNever;
 
-  // A flow that awaits packets may seem idle only because the host was cut off.
   const Time packet_time = ToTime(entry.last_packet_time + 1);
+  if (now < attachment.closing_end_time && (entry.id.IsTcp() || entry.id.IsDns())) {
+    const Time notice_time = packet_time + GetMinNoticeDelay();
+    return now < notice_time ? notice_time : QueueNotice(now, entry);
+  }
+
+  // A flow that awaits packets may seem idle only because the host was cut off.
   const Time idle_start =
       packet_time + std::min<Duration>(outages_.GetDelay(packet_time),
                                        attachment.timeouts->outage_extension_ms * 1ms);
@@ -178,9 +189,7 @@ std::optional<Time> FlowScanner::CheckEntry(Time now, FlowSnapshot& entry) {
         notice_time, ToTime(entry.probes.last_time + 1) + GetProbeDelay(*attachment.timeouts) / 2);
   }
   if (now < notice_time) return std::min(notice_time, check_time);
-  const int doubling_count = std::min<int>(entry.notice_count, kMaxRetryDoublingCount);
-  if (!QueueNotice(entry)) return now;
-  return now + kFirstRetryDelay * (1 << doubling_count);
+  return QueueNotice(now, entry);
 }
 
 Time FlowScanner::CheckProbe(Time now, FlowSnapshot& entry, const tunnel::FlowTimeouts& timeouts) {
@@ -214,23 +223,25 @@ Time FlowScanner::CheckProbe(Time now, FlowSnapshot& entry, const tunnel::FlowTi
   return std::min(get_probe_time(), now + kRecheckFactor * delay);
 }
 
+// With the two ticks, the notice's send time proves that every SYN of the flow is stale.
+Duration FlowScanner::GetMinNoticeDelay() const { return max_packet_age_ + 2 * kTick; }
+
 Duration FlowScanner::GetClosedDelay(const tunnel::FlowTimeouts& timeouts) const {
-  // With the two ticks, the notice's send time proves that every SYN of the flow is stale.
-  return std::max<Duration>(
-      {timeouts.tcp_closed_ms * 1ms, max_packet_age_ + 2 * kTick, kMaxAckDelay});
+  return std::max<Duration>({timeouts.tcp_closed_ms * 1ms, GetMinNoticeDelay(), kMaxAckDelay});
 }
 
 Duration FlowScanner::GetProbeDelay(const tunnel::FlowTimeouts& timeouts) const {
   return std::min(GetClosedDelay(timeouts) / 4, kMaxProbeDelay);
 }
 
-bool FlowScanner::QueueNotice(FlowSnapshot& entry) {
+Time FlowScanner::QueueNotice(Time now, FlowSnapshot& entry) {
+  const int doubling_count = std::min<int>(entry.notice_count, kMaxRetryDoublingCount);
   if (entry.notice_count < UINT8_MAX) ++entry.notice_count;
-  if (!flows_.ReplaceEntry(entry)) return false;
+  if (!flows_.ReplaceEntry(entry)) return now;
   notices_[{GetVmId(entry.id.attachment), delegate_.SelectNoticeSlice(entry)}].push_back(
       MakeNotice(entry));
   ++notice_count_;
-  return true;
+  return now + kFirstRetryDelay * (1 << doubling_count);
 }
 
 // Packets that the data path has left to an absent agent are dropped, and may have shown that a

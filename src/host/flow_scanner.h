@@ -14,8 +14,8 @@ namespace shardnat::host {
 // It probes the sockets of a quiet connection for which TcpConnection::NeedsProbe().
 //
 // The VM gets the first probe, and its ACK means that the connection is open. After a RST segment,
-// the VM's RST means closed; if the VM is silent, the connection is closed unless the server sends
-// an ACK within about 40 s. Without a RST segment, only the server's RST closes it.
+// the RST of either endpoint means closed. If both are silent for about 40 s, only a RST segment
+// from the VM counts. Without a RST segment, only the server's RST closes the connection.
 class FlowScanner {
  public:
   class Delegate {
@@ -35,6 +35,8 @@ class FlowScanner {
   // The entries of an attachment that is not current stay this long, for the steps of a move.
   static constexpr Duration kReleaseDelay = 60s;
 
+  static constexpr Duration kClosingDuration = 4s;
+
   // The references must outlive the scanner.
   FlowScanner(FlowStore& flows, const OutageHistory& outages, Duration max_packet_age,
               Delegate& delegate)
@@ -43,6 +45,9 @@ class FlowScanner {
   void SetTimeouts(AttachmentKey attachment, const tunnel::FlowTimeouts& timeouts);
   // Must follow the end of an attachment.
   void CheckAllEntries() { is_full_pass_due_ = true; }
+  // For kClosingDuration, each quiet connection or DNS exchange of `attachment` gets its notice,
+  // whatever its state. It precedes a detach that the shards cannot learn of from the store.
+  void CloseFlows(Time now, AttachmentKey attachment);
   void HandleAck(AttachmentKey attachment, const tunnel::CloseNotice& ack);
 
   // Does a bounded amount of work. Returns the time of the next call.
@@ -54,11 +59,12 @@ class FlowScanner {
   std::optional<Time> CheckEntry(Time now, FlowSnapshot& entry);
   // Queues the entry's probe if it is due. Returns the time of the next one.
   Time CheckProbe(Time now, FlowSnapshot& entry, const tunnel::FlowTimeouts& timeouts);
+  Duration GetMinNoticeDelay() const;
   Duration GetClosedDelay(const tunnel::FlowTimeouts& timeouts) const;
   // The time from a flow's last packet to its first probe.
   Duration GetProbeDelay(const tunnel::FlowTimeouts& timeouts) const;
-  // Returns false if a packet has changed the entry.
-  bool QueueNotice(FlowSnapshot& entry);
+  // Returns the time of the entry's next check.
+  Time QueueNotice(Time now, FlowSnapshot& entry);
   void SuspendNoticesAfterAbsence(Time now);
   void FlushNotices(Time now);
   void FlushProbes(Time now);

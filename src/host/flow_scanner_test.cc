@@ -258,12 +258,38 @@ TEST_F(FlowScannerTest, ServerIsAskedAboutAResetOnlyIfTheVmIsSilent) {
 }
 
 // Both endpoints may be behind firewalls that drop the segments of closed connections.
-TEST_F(FlowScannerTest, ResetThatNoEndpointContradictsCountsAfterFourProbes) {
+TEST_F(FlowScannerTest, VmsResetThatNoEndpointContradictsCountsAfterFourProbes) {
   OpenConnection();
-  DeliverSegment(kRemoteReset);
+  SendSegment({100, 100, 500, 0, tcp::kRst | tcp::kAck});
   EXPECT_TRUE(RunFor(38s).empty());
   EXPECT_FALSE(RunFor(2s).empty());
   EXPECT_EQ(remote_probes_.size(), 3);
+}
+
+TEST_F(FlowScannerTest, InboundResetCountsOnlyAfterAnEndpointConfirmsIt) {
+  OpenConnection();
+  DeliverSegment(kRemoteReset);
+  EXPECT_TRUE(RunFor(200s).empty());
+  vm_answer_ = kVmReset;
+  EXPECT_FALSE(RunFor(200s).empty());
+}
+
+TEST_F(FlowScannerTest, OneSynAckIsWithheldIfItsSynMayHaveCrossedAProbe) {
+  for (const auto& [is_answered, delay, is_withheld] :
+       {std::tuple(false, 0ms, true), std::tuple(true, 0ms, false),
+        std::tuple(false, 400ms, false)}) {
+    ++inside_port_;
+    OpenAndResetConnection();
+    if (!is_answered) vm_answer_.reset();
+    for (vm_probes_.clear(); vm_probes_.empty();) RunFor(1ms);
+    now_ += delay;
+    SendSegment({7000, 7001, 0, 0, tcp::kSyn});
+    const FlowPacket syn_ack{MakeId(Protocol::kTcp, 443),
+                             {899, 900, 7001, 0, tcp::kSyn | tcp::kAck}};
+    EXPECT_EQ(flows_->TrackInbound(now_, syn_ack).action == FlowAction::kWithhold, is_withheld);
+    EXPECT_EQ(flows_->TrackInbound(now_, syn_ack).action, FlowAction::kForward);
+    SendSegment({7001, 7001, 900, 0, tcp::kAck});
+  }
 }
 
 TEST_F(FlowScannerTest, ServersSegmentOfAConnectionWithoutAnEntryStartsProbes) {

@@ -52,12 +52,12 @@ void FlowStore::VisitEntries(absl::FunctionRef<void(const FlowSnapshot&)> visit)
   }
 }
 
-bool FlowStore::InsertEntry(const FlowEntry& entry) {
+FlowAction FlowStore::InsertEntry(const FlowEntry& entry) {
   return RunCommand({.packet = {entry.id},
                      .entry = entry,
                      .share_index = GetAttachment(entry.id.attachment).share_index,
                      .kind = FlowCommand::Kind::kInsert})
-             .action != FlowAction::kFailed;
+      .action;
 }
 
 bool FlowStore::ReplaceEntry(FlowSnapshot& changed_snapshot) {
@@ -107,6 +107,15 @@ FlowStore::Attachment& FlowStore::GetAttachment(AttachmentKey key) {
   tunnel::StoreShared(GetShare(index).is_used, true);
   entry->second.share_index = index;
   return entry->second;
+}
+
+std::vector<AttachmentKey> FlowStore::ListAttachments(VmId vm) const {
+  std::vector<AttachmentKey> keys;
+  for (auto entry = attachments_.lower_bound(MakeAttachmentKey(vm, 0));
+       entry != attachments_.end() && GetVmId(entry->first) == vm; ++entry) {
+    keys.push_back(entry->first);
+  }
+  return keys;
 }
 
 void FlowStore::EraseUnusedAttachments(absl::FunctionRef<bool(AttachmentKey)> is_current) {

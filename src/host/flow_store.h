@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "absl/functional/function_ref.h"
 #include "base/time.h"
@@ -26,6 +27,7 @@ class FlowStore {
     uint32_t share_index = 0;
     std::optional<tunnel::FlowTimeouts> timeouts;
     Time start_time = kNever;    // Since when this agent knows that the VM's packets pass here.
+    Time closing_end_time{};     // See FlowScanner::CloseFlows().
     Time release_time = kNever;  // Of its entries, unless it is a VM's attachment by then.
   };
 
@@ -41,8 +43,8 @@ class FlowStore {
   FlowSnapshot ReadEntry(FlowIndex index) const;
   void VisitEntries(absl::FunctionRef<void(const FlowSnapshot&)> visit) const;
 
-  // Returns false if the flow has an entry. Without room in its share, it adds none.
-  bool InsertEntry(const FlowEntry& entry);
+  // Returns kFailed if the flow has an entry, and kDropForFullShare if its share has no room.
+  FlowAction InsertEntry(const FlowEntry& entry);
   // These two return false, and change nothing, if the entry has changed since the snapshot.
   // ReplaceEntry() updates its revision.
   bool ReplaceEntry(FlowSnapshot& changed_snapshot);
@@ -57,6 +59,7 @@ class FlowStore {
 
   // Adds it if necessary.
   Attachment& GetAttachment(AttachmentKey key);
+  std::vector<AttachmentKey> ListAttachments(VmId vm) const;
   // Erases each attachment that has no entry, and for which `is_current` returns false.
   void EraseUnusedAttachments(absl::FunctionRef<bool(AttachmentKey)> is_current);
   // See HostSettings.

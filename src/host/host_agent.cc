@@ -115,6 +115,12 @@ absl::Status HostAgent::DetachVm(VmId vm) {
   return attachments_.DetachVm(vm);
 }
 
+void HostAgent::SetHasDevice(VmId vm, bool has_device) {
+  if (const AttachedVm* attached = attachments_.FindVm(vm)) {
+    tunnel::StoreShared(tables_.GetEntry<VmEntry>(attached->slot)->lacks_device, !has_device);
+  }
+}
+
 const AttachedVm* HostAgent::FindAttachedVm(AttachmentKey attachment) const {
   const auto entry = attachments_.vms().find(GetVmId(attachment));
   return entry != attachments_.vms().end() && entry->second.GetKey() == attachment ? &entry->second
@@ -147,16 +153,20 @@ void HostAgent::SendProbe(Time now, const FlowEntry& entry, packet::Direction di
                                             : slow_path_.SendSegmentToVm(*vm, entry.id, probe);
 }
 
-ExportedFlows HostAgent::ExportFlows(AttachmentKey attachment) {
-  return host::ExportFlows(flows_, attachment, /*has_ended=*/!HasAttachment(attachment));
+ExportedFlows HostAgent::ExportFlows(AttachmentKey attachment, ExportPage page) {
+  // The scanner starts the delay again, so that no entry is released during a long export.
+  if (page.first_index > 1) flows_.GetAttachment(attachment).release_time = kNever;
+  return host::ExportFlows(flows_, attachment, /*has_ended=*/!HasAttachment(attachment), page);
 }
 
 void HostAgent::StartImport(Time now, AttachmentKey attachment) {
   if (!HasAttachment(attachment)) importer_.StartImport(now, attachment);
 }
 
-void HostAgent::ImportFlows(Time now, AttachmentKey attachment, const ExportedFlows& flows) {
-  importer_.ImportFlows(now, attachment, flows);
+uint32_t HostAgent::ImportFlows(Time now, AttachmentKey attachment, const ExportedFlows& flows) {
+  std::vector<AttachmentKey> ended = flows_.ListAttachments(GetVmId(attachment));
+  std::erase_if(ended, [&](AttachmentKey key) { return key >= attachment || HasAttachment(key); });
+  return importer_.ImportFlows(now, attachment, flows, ended);
 }
 
 bool HostAgent::FinishImport(AttachmentKey attachment) {

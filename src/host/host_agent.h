@@ -45,16 +45,21 @@ class HostAgent final : public NodeCore, private FlowScanner::Delegate {
   // Adds a VM, or replaces its attachment. Whether the shards accept it is in VmStatus::state.
   absl::Status AttachVm(const tunnel::AttachmentToken& token);
   absl::Status DetachVm(VmId vm);
+  // Without a device, a VM answers no reachability query, so replies alone keep no session of it.
+  void SetHasDevice(VmId vm, bool has_device);
   void SetKeys(wire::KeyRing host_keys) { attachments_.SetHostKeys(std::move(host_keys)); }
   const wire::KeyRing& keys() const { return attachments_.host_keys(); }
   void SetRouters(std::span<const wire::RouterAddress> routers) { paths_.SetRouters(routers); }
 
   // The steps of a move; see FlowImporter. Connections are exported only after the end of
   // `attachment`, and imported only if StartImport() has preceded its start.
-  ExportedFlows ExportFlows(AttachmentKey attachment);
+  ExportedFlows ExportFlows(AttachmentKey attachment, ExportPage page = {});
   void StartImport(Time now, AttachmentKey attachment);
-  void ImportFlows(Time now, AttachmentKey attachment, const ExportedFlows& flows);
+  uint32_t ImportFlows(Time now, AttachmentKey attachment, const ExportedFlows& flows);
   bool FinishImport(AttachmentKey attachment);
+
+  // See FlowScanner.
+  void CloseFlows(Time now, AttachmentKey attachment) { scanner_.CloseFlows(now, attachment); }
 
   void Receive(Time now, std::span<const Datagram> datagrams) override;
   // An input call with an event of the data path. See PacketForwarder::EventHandler.

@@ -1,7 +1,11 @@
 #include "operations/flow_transfer.h"
 
+#include <set>
+#include <thread>
+
 #include "base/status.h"
 #include "host/flow_importer.h"
+#include "host/flow_scanner.h"
 #include "operations/host_attachments.h"
 #include "os/clock.h"
 #include "os/polling.h"
@@ -10,10 +14,17 @@ namespace shardnat::operations {
 namespace {
 
 using nlohmann::json;
+using Request = std::function<absl::Status()>;
 
 constexpr size_t kMaxFlowsPerRequest = 4096;  // Within admin::HttpLimits::body_bytes.
 // For how long a transfer waits for the source's agent. The rest of the move needs time too.
 constexpr Duration kRestartTimeout = host::FlowImporter::kImportTimeout / 2;
+
+// Returns 0 if `object` has no such field, as in the answers of 0.7.0.
+uint64_t GetCount(const json& object, const std::string& name) {
+  return object.contains(name) && object[name].is_number_unsigned() ? object[name].get<uint64_t>()
+                                                                    : 0;
+}
 
 absl::StatusOr<json> CallHost(OperatorClient& client, const wire::Attachment& attachment,
                               const std::string& action, json body = {}) {
@@ -22,36 +33,61 @@ absl::StatusOr<json> CallHost(OperatorClient& client, const wire::Attachment& at
   return client.CallNode(ToString(attachment.host), {"/v1/vms/flows/" + action, body});
 }
 
-// Sends the array `name` of `flows`.
+// Sends the array `name` of `flows`. Adds those that have found no room to `dropped_count`.
 absl::Status ImportFlows(OperatorClient& client, const wire::Attachment& destination,
-                         const json& flows, const std::string& name) {
-  if (!flows.contains(name)) return MakeInvalidArgument("the exported flows lack {}", name);
+                         const json& flows, const std::string& name, uint64_t& dropped_count) {
   std::vector<json> batches;
   for (const json& flow : flows[name]) {
     if (batches.empty() || batches.back().size() == kMaxFlowsPerRequest) batches.emplace_back();
     batches.back().push_back(flow);
   }
   for (const json& batch : batches) {
-    RETURN_IF_ERROR(CallHost(client, destination, "import", {{name, batch}}).status());
+    ASSIGN_OR_RETURN(const json result, CallHost(client, destination, "import", {{name, batch}}));
+    dropped_count += GetCount(result, "dropped_count");
   }
   return absl::OkStatus();
 }
 
-// Erases the connections of `flows` whose tuples the VM has used under `attachment`.
-absl::Status EraseUsedTuples(OperatorClient& client, const wire::Attachment& attachment,
-                             json& flows) {
-  ASSIGN_OR_RETURN(const json used_flows, CallHost(client, attachment, "export"));
-  if (!used_flows.contains("connections"))
-    return MakeInvalidArgument("the exported flows lack connections");
-  const auto get_tuple = [](const json& entry) { return entry.empty() ? json() : entry.front(); };
-  std::set<json> used_tuples;
-  for (const json& entry : used_flows["connections"]) used_tuples.insert(get_tuple(entry));
-  json kept_entries = json::array();
-  for (const json& entry : flows["connections"]) {
-    if (!used_tuples.contains(get_tuple(entry))) kept_entries.push_back(entry);
+// Calls `handle_page` with each page of the export of `source`. `run_request` may repeat a request.
+absl::Status VisitPages(
+    OperatorClient& client, const wire::Attachment& source,
+    absl::FunctionRef<absl::Status(json&)> handle_page,
+    absl::FunctionRef<absl::Status(const Request&)> run_request = [](const Request& request) {
+      return request();
+    }) {
+  for (uint64_t index = 1; index != 0;) {
+    json page;
+    RETURN_IF_ERROR(run_request([&] {
+      ASSIGN_OR_RETURN(page,
+                       CallHost(client, source, "export",
+                                {{"first_index", index}, {"max_flow_count", kMaxFlowsPerRequest}}));
+      return absl::OkStatus();
+    }));
+    const uint64_t next_index = GetCount(page, "next_index");
+    // A host is not trusted, so the number of its pages is bounded.
+    if (!page.contains("admitted_tuples") || !page.contains("connections") ||
+        (next_index != 0 &&
+         (next_index < index + kMaxFlowsPerRequest || next_index > host::kMaxFlowCapacity))) {
+      return MakeInvalidArgument("{} has exported a malformed page of flows",
+                                 ToString(source.host));
+    }
+    RETURN_IF_ERROR(handle_page(page));
+    index = next_index;
   }
-  flows["connections"] = kept_entries;
   return absl::OkStatus();
+}
+
+json GetTuple(const json& connection) { return connection.empty() ? json() : connection.front(); }
+
+// Returns those of the connections that the VM has had under `attachment`.
+absl::StatusOr<std::set<json>> FetchUsedTuples(OperatorClient& client,
+                                               const wire::Attachment& attachment) {
+  std::set<json> tuples;
+  RETURN_IF_ERROR(VisitPages(client, attachment, [&](json& page) {
+    for (const json& connection : page["connections"]) tuples.insert(GetTuple(connection));
+    return absl::OkStatus();
+  }));
+  return tuples;
 }
 
 }  // namespace
@@ -62,9 +98,10 @@ FlowTransfer::FlowTransfer(OperatorClient& client, const wire::Attachment& sourc
   status_ = CallHost(client, destination, "start-import").status();
   if (!status_.ok()) return;
   // The VM must not wait for a source that has died, and Finish() copies these tuples again.
-  if (const auto flows = CallHost(client, source, "export"); flows.ok()) {
-    ImportFlows(client, destination, *flows, "admitted_tuples").IgnoreError();
-  }
+  uint64_t dropped_count = 0;
+  VisitPages(client, source, [&](json& page) {
+    return ImportFlows(client, destination, page, "admitted_tuples", dropped_count);
+  }).IgnoreError();
 }
 
 bool FlowTransfer::RemoveSource() {
@@ -90,21 +127,45 @@ absl::Status FlowTransfer::RetryRequest(const std::function<absl::Status()>& req
 }
 
 absl::Status FlowTransfer::CopyFlows(VmRecorder& recorder, const wire::Attachment* intermediate) {
-  json flows;
-  RETURN_IF_ERROR(RetryRequest([&] {
-    ASSIGN_OR_RETURN(flows, CallHost(client_, source_, "export"));
-    return absl::OkStatus();
-  }));
-  RETURN_IF_ERROR(ImportFlows(client_, destination_, flows, "admitted_tuples"));
-  // Under an attachment between the two, the VM may have cancelled a RST. Without etcd, the source
-  // is the latest attachment that hosts and shards know, and the entries' numbers protect reused
-  // tuples.
-  const std::optional<store::VmRecord> record = recorder.ReadRecord(source_.vm);
-  if ((!record || record->move_counter <= source_.move_counter) &&
-      (intermediate == nullptr || EraseUsedTuples(client_, *intermediate, flows).ok())) {
-    RETURN_IF_ERROR(ImportFlows(client_, destination_, flows, "connections"));
+  // The tuples whose connections are left out. Without a value, all are.
+  std::optional<std::set<json>> used_tuples;
+  const auto select_connections = [&] {
+    // Under an attachment between the two, the VM may have cancelled a RST. Without etcd, the
+    // source is the latest attachment that hosts and shards know, and the entries' numbers protect
+    // reused tuples.
+    const std::optional<store::VmRecord> record = recorder.ReadRecord(source_.vm);
+    if (record && record->move_counter > source_.move_counter) return;
+    const auto tuples =
+        intermediate == nullptr ? std::set<json>() : FetchUsedTuples(client_, *intermediate);
+    if (tuples.ok()) used_tuples = *tuples;
+  };
+  bool is_first_page = true;
+  uint64_t dropped_count = 0;
+  const auto import_page = [&](json& page) {
+    RETURN_IF_ERROR(ImportFlows(client_, destination_, page, "admitted_tuples", dropped_count));
+    if (std::exchange(is_first_page, false)) select_connections();
+    json connections = json::array();
+    for (json& connection : page["connections"]) {
+      if (used_tuples && !used_tuples->contains(GetTuple(connection))) {
+        connections.push_back(std::move(connection));
+      }
+    }
+    page["connections"] = std::move(connections);
+    return ImportFlows(client_, destination_, page, "connections", dropped_count);
+  };
+  RETURN_IF_ERROR(VisitPages(client_, source_, import_page,
+                             [this](const Request& request) { return RetryRequest(request); }));
+  RETURN_IF_ERROR(CallHost(client_, destination_, "finish-import").status());
+  if (dropped_count == 0) return absl::OkStatus();
+  return MakeError(absl::StatusCode::kResourceExhausted,
+                   "{} of them exceed its flow_capacity or vm_limits.flow_count", dropped_count);
+}
+
+void CloseFlows(OperatorClient& client, const wire::Attachment& attachment) {
+  // A failure leaves the sessions, which the detach reports in any case.
+  if (CallHost(client, attachment, "close").ok()) {
+    std::this_thread::sleep_for(host::FlowScanner::kClosingDuration);
   }
-  return CallHost(client_, destination_, "finish-import").status();
 }
 
 }  // namespace shardnat::operations

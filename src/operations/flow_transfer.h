@@ -32,4 +32,8 @@ class FlowTransfer {
   Time deadline_ = kNever;  // For all retries together.
 };
 
+// Has the host of `attachment` end the sessions of its quiet connections, and waits for that. It
+// needs no etcd, and must precede the VM's removal from that host.
+void CloseFlows(OperatorClient& client, const wire::Attachment& attachment);
+
 }  // namespace shardnat::operations

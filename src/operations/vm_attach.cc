@@ -237,6 +237,9 @@ absl::StatusOr<wire::Attachment> DetachVm(OperatorClient& client, VmId vm,
   for (const AttachedVm& entry : search.list.vms) {
     if (entry.config.attachment.vm != vm) continue;
     former_hosts.push_back(ToString(entry.config.attachment.host));
+    if (!locator.GetError().ok() && !entry.IsSuperseded(nullptr)) {
+      CloseFlows(client, entry.config.attachment);
+    }
     const absl::Status status =
         RemoveFromHost(client, entry.config.attachment, DeviceAction::kDelete);
     if (!is_forced) RETURN_IF_ERROR(status);

@@ -170,6 +170,7 @@ absl::Status VmSwitch::SetVms(const VmDeviceMap& vms, host::HostAgent& agent) {
       RETURN_IF_ERROR(data_path_.BindDevice(id, /*interface_index=*/0, {}));
     }
     RETURN_IF_ERROR(agent.AttachVm(vm.config.attachment));
+    agent.SetHasDevice(id, vm.interface_index != 0);
     vms_[id] = vm;
     RETURN_IF_ERROR(data_path_.BindDevice(id, vm.interface_index, MakeFrameRules(vm.config),
                                           vm.config.device.name));

@@ -13,9 +13,10 @@
 //                         `replaces`, the attachment that the host must still have.
 //   POST /v1/vms/detach   `vm`, optionally `max_move_counter` and `delete_device`. It ends no
 //                         session.
-//   POST /v1/vms/flows/{export,start-import,import,finish-import}
-//                         `vm`, `move_counter`, and for `import` the exported arrays. Start an
-//                         import at most 30 s before the attach.
+//   POST /v1/vms/flows/{export,start-import,import,finish-import,close}
+//                         `vm`, `move_counter`, and for `import` the exported arrays. `export`
+//                         takes `first_index` and `max_flow_count`, and returns `next_index`. An
+//                         import expires 30 s after its last request.
 //
 // A shard's queries of sessions, tenants, usage and its flow log serve only src/operations.
 

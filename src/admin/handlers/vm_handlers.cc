@@ -59,21 +59,34 @@ void AddFlowTransferHandlers(Server& server, server::HostServer& node) {
   };
   server.AddCallHandler("/v1/vms/flows/export", [&node](const json& body) -> absl::StatusOr<json> {
     const host::AttachmentKey key = ParseAttachmentKey(body);
+    host::ExportPage page;
+    page.first_index = body.value("first_index", page.first_index);
+    page.max_flow_count = body.value("max_flow_count", page.max_flow_count);
     host::ExportedFlows flows;
     RETURN_IF_ERROR(
-        node.RunOnWorker(0, [&](HostAgent& agent, Time) { flows = agent.ExportFlows(key); }));
-    return json{{"admitted_tuples", flows.admitted_tuples}, {"connections", flows.connections}};
+        node.RunOnWorker(0, [&](HostAgent& agent, Time) { flows = agent.ExportFlows(key, page); }));
+    return json{{"admitted_tuples", flows.admitted_tuples},
+                {"connections", flows.connections},
+                {"next_index", flows.next_index}};
   });
   server.AddCallHandler("/v1/vms/flows/start-import", [call_agent](const json& body) {
     const host::AttachmentKey key = ParseAttachmentKey(body);
     return call_agent([&](HostAgent& agent, Time now) { agent.StartImport(now, key); });
   });
-  server.AddCallHandler("/v1/vms/flows/import", [call_agent](const json& body) {
+  server.AddCallHandler("/v1/vms/flows/import", [&node](const json& body) -> absl::StatusOr<json> {
     const host::AttachmentKey key = ParseAttachmentKey(body);
     const host::ExportedFlows flows{
         body.value("admitted_tuples", std::vector<host::TaggedTuple>()),
         body.value("connections", std::vector<host::ExportedConnection>())};
-    return call_agent([&](HostAgent& agent, Time now) { agent.ImportFlows(now, key, flows); });
+    uint32_t dropped_count = 0;
+    RETURN_IF_ERROR(node.RunOnWorker(0, [&](HostAgent& agent, Time now) {
+      dropped_count = agent.ImportFlows(now, key, flows);
+    }));
+    return json{{"dropped_count", dropped_count}};
+  });
+  server.AddCallHandler("/v1/vms/flows/close", [call_agent](const json& body) {
+    const host::AttachmentKey key = ParseAttachmentKey(body);
+    return call_agent([&](HostAgent& agent, Time now) { agent.CloseFlows(now, key); });
   });
   server.AddCallHandler(
       "/v1/vms/flows/finish-import", [&node](const json& body) -> absl::StatusOr<json> {

@@ -110,10 +110,13 @@ struct FlowEntry {
 
   // Returns the marks for the packet's datagrams.
   tunnel::PacketMarks TrackOutbound(const FlowPacket& packet, PacketTime time) {
+    const bool has_recent_probe = probes.count != 0 && time.now - probes.last_time < kMinPause;
     const bool is_after_pause = RecordPacketTime(time.now);
     if (packet.MayBeSyn()) {
       if (!packet.has_header) tcp = {};
+      const bool may_cross_probe = has_recent_probe && tcp.awaits_probe_answer();
       const SynKind kind = packet.has_header ? tcp.TrackSyn(packet.segment) : SynKind::kNew;
+      if (may_cross_probe && kind != SynKind::kRetransmission) tcp.AwaitRepeatedSyn();
       if (kind != SynKind::kRetransmission || NeedsNextNumber()) {
         TakeNextNumber(time);
         follows_close = kind == SynKind::kAfterClose;

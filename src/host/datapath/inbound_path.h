@@ -196,7 +196,7 @@ template <typename Memory>
 void AnswerQuery(const PacketContext<Memory>& context) {
   PacketState& state = context.state;
   VmEntry* entry = context.FindSender();
-  if (entry == nullptr) return context.Drop(HostDrop::kNotAttached);
+  if (entry == nullptr || entry->lacks_device) return context.Drop(HostDrop::kNotAttached);
   const VmSettings& vm = entry->settings.Get();
   const uint8_t* bytes = state.head.bytes.data();
   const uint8_t* quote = bytes + reachability::kQuotedTransportOffset;

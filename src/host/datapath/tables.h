@@ -72,6 +72,7 @@ inline constexpr VmSlot kNoVmSlot = kVmSlotCount;
 struct alignas(64) VmEntry {
   VmId vm;
   bool is_used;
+  bool lacks_device;
   DoubleBuffered<VmSettings> settings;
   alignas(64) VmLimiter limiter;
 };
@@ -126,6 +127,8 @@ struct Placement {
 // An entry's position, counted from 1.
 using FlowIndex = uint32_t;
 inline constexpr FlowIndex kNoFlow = 0;
+
+inline constexpr uint32_t kMaxFlowCapacity = 1 << 24;
 
 struct FlowTableHeader {
   uint32_t capacity;  // A power of two, and at least FlowCheckTimes::kCount.

@@ -59,6 +59,7 @@ class TcpConnection {
  public:
   // `syn` is an initial SYN from the VM.
   SynKind TrackSyn(const TcpSegment& syn) {
+    awaits_probe_answer_ = false;
     const bool is_closed = GetPhase() == FlowPhase::kClosed;
     awaits_repeated_syn_ = false;
     if (has_syn_ && syn.sequence == syn_sequence_ && !is_closed &&
@@ -142,12 +143,13 @@ class TcpConnection {
   }
 
   // Adds what the VM's previous host knew to a connection that this host has met in mid-stream.
-  // It takes no RST, because the VM's segments here may have cancelled that.
+  // The VM's segments here may have cancelled a RST, so that only starts the probes.
   void MergeEarlierState(const TcpConnection& earlier) {
     if (has_syn_ || !is_tracking_ || !earlier.is_tracking_ ||
         packet::AreNumbersDistant(vm_end_, vm_ack_, earlier.vm_end_, earlier.vm_ack_)) {
       return;
     }
+    has_seen_reset_ |= earlier.has_seen_reset_;
     if (!packet::IsAfter(vm_end_, earlier.vm_end_)) {
       has_vm_fin_ = earlier.has_vm_fin_ || (has_vm_fin_ && vm_end_ == earlier.vm_end_);
       vm_end_ = earlier.vm_end_;
@@ -219,6 +221,9 @@ class TcpConnection {
     return is_refused_ || IsResetByRemote() || IsResetByVm() || AreBothFinsAcked();
   }
 
+  // Whether only an inbound RST says so, which the VM may have ignored.
+  bool IsClosedOnlyByRemote() const { return IsResetByRemote() && !IsResetByVm(); }
+
   // Keepalives (RFC 9293 section 3.8.4), which change no socket. Without one, the answer is a RST.
   TcpSegment GetVmProbe() const {
     return {vm_ack_ - 1, vm_ack_ - 1, remote_ack_, remote_window_, packet::tcp::kAck};
@@ -229,11 +234,18 @@ class TcpConnection {
         remote_ack_ - 1 - (MayRemoteLackSocket() ? packet::kMaxFirstDataOffset : 0);
     return {sequence, sequence, vm_ack_, vm_window_, packet::tcp::kAck};
   }
-  void TrackVmProbe() { is_handshake_ack_overdue_ = is_tracking_; }
+  void TrackVmProbe() {
+    is_handshake_ack_overdue_ = is_tracking_;
+    awaits_probe_answer_ = true;
+  }
+  bool awaits_probe_answer() const { return awaits_probe_answer_; }
+  // For a SYN that may have crossed a probe, which the connecting socket would then reset.
+  void AwaitRepeatedSyn() { awaits_repeated_syn_ = true; }
 
   // These return false, and change nothing, unless `segment` can be the answer to a probe.
   bool TrackVmAnswer(const TcpSegment& segment) {
     if (!IsProbeAnswer(segment, remote_ack_, vm_end_)) return false;
+    awaits_probe_answer_ = false;
     // A RST proves nothing: a NAT in the VM may have lost a state that its socket will restore.
     if (segment.HasFlag(packet::tcp::kRst)) return true;
     // The server needs this ACK. Linux sends one in 500 ms, so a probe can take the SYN-ACK's turn.
@@ -523,6 +535,7 @@ class TcpConnection {
   bool is_in_ack_run_ : 1 = false;         // The last segment was a redundant ACK.
   bool is_in_data_run_ : 1 = false;        // The last inbound segment was a late original.
   bool has_remote_sent_data_ : 1 = false;  // Or a FIN.
+  bool awaits_probe_answer_ : 1 = false;   // Of the VM.
 };
 
 }  // namespace shardnat::host
