@@ -109,6 +109,8 @@ absl::StatusOr<nlohmann::json> SendRequest(const Address& address, const Credent
   }
   const std::unique_ptr<curl_slist, void (*)(curl_slist*)> headers(
       curl_slist_append(nullptr, "Content-Type: application/json"), curl_slist_free_all);
+  // Before a large body, libcurl would wait for status 100, which a node of 0.7.0 never sends.
+  curl_slist_append(headers.get(), "Expect:");
   if (request.connection != nullptr) curl_slist_append(headers.get(), "Connection: keep-alive");
   curl_easy_setopt(curl, CURLOPT_HTTPHEADER, headers.get());
   if (!request.body.is_null()) {

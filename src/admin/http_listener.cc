@@ -186,7 +186,10 @@ class HttpListener::Connection : public std::enable_shared_from_this<Connection>
     if (phase_ == Phase::kUnauthorized) header_size_ += byte_count;
     if (header_size_ > limits_.header_bytes) return RefuseRequest(http::error::header_limit);
     if (error) return RefuseRequest(error);
-    if (phase_ == Phase::kUnauthorized && parser_->is_header_done() && !AcceptHeader()) return;
+    if (phase_ == Phase::kUnauthorized && parser_->is_header_done()) {
+      if (!AcceptHeader()) return;
+      if (IsAwaitingContinue()) return SendContinue();
+    }
     if (!parser_->is_done()) return ReadRequest();
 
     phase_ = Phase::kInHandler;
@@ -226,6 +229,22 @@ class HttpListener::Connection : public std::enable_shared_from_this<Connection>
       phase_ = Phase::kAuthorized;
     }
     return phase_ == Phase::kAuthorized;
+  }
+
+  // RFC 9110, section 10.1.1.
+  bool IsAwaitingContinue() const {
+    const auto& header = parser_->get();
+    return !parser_->is_done() && header.version() >= 11 &&
+           boost::beast::iequals(header[http::field::expect], "100-continue");
+  }
+
+  void SendContinue() {
+    UseStream([this](auto& stream) {
+      asio::async_write(stream, asio::buffer(std::string_view("HTTP/1.1 100 Continue\r\n\r\n")),
+                        [self = shared_from_this()](const error_code& error, size_t) {
+                          error ? self->Close() : self->ReadRequest();
+                        });
+    });
   }
 
   bool IsHeadRequest() const { return parser_->get().method() == http::verb::head; }

@@ -36,6 +36,12 @@ class RawClient {
     send(socket_.Get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
   }
 
+  std::string ReadBytes(size_t size) {
+    std::string bytes(size, '\0');
+    bytes.resize(std::max<ssize_t>(0, recv(socket_.Get(), bytes.data(), size, MSG_WAITALL)));
+    return bytes;
+  }
+
   // Returns what arrives until the server closes the connection.
   std::string ReadResponse() {
     std::string response;
@@ -79,6 +85,19 @@ TEST_F(ServerTest, PassesResultsAndErrors) {
   EXPECT_TRUE(absl::IsInvalidArgument(
       SendRequest(socket_path_, {}, {"/double", {{"number", "text"}}}).status()));
   EXPECT_TRUE(absl::IsUnimplemented(SendRequest(socket_path_, {}, {"/unknown"}).status()));
+}
+
+TEST_F(ServerTest, AsksForTheBodyOnlyOfAnAcceptableRequestThatExpectsContinue) {
+  ASSERT_TRUE(server_.Start({.endpoint = Endpoint{kLoopback}}).ok());
+  const std::string header =
+      "POST /double HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Type: application/json\r\n"
+      "Expect: 100-Continue\r\nContent-Length: ";
+  RawClient client(server_.GetPort(), header + "12\r\n\r\n");
+  const std::string interim_response = "HTTP/1.1 100 Continue\r\n\r\n";
+  ASSERT_EQ(client.ReadBytes(interim_response.size()), interim_response);
+  client.Send(R"({"number":4})");
+  EXPECT_THAT(client.ReadResponse(), testing::AllOf(StartsWith("HTTP/1.1 200"), EndsWith("8")));
+  EXPECT_THAT(Exchange(header + "2000000\r\n\r\n"), StartsWith("HTTP/1.1 413"));
 }
 
 TEST_F(ServerTest, SocketIsPrivateAndMayHaveLongPath) {
