@@ -17,6 +17,7 @@ std::vector<std::pair<usage::VmKey, usage::Counts>> UsageCollector::CollectCount
     }
   }
   std::vector<std::pair<usage::VmKey, usage::Counts>> result;
+  const Time now = os::ReadClock();
   const std::lock_guard lock(mutex_);
   parts.push_back(std::exchange(inherited_usage_, {}));
   for (const std::vector<fastpath::VmUsage>& part : parts) {
@@ -24,15 +25,17 @@ std::vector<std::pair<usage::VmKey, usage::Counts>> UsageCollector::CollectCount
       if (traffic.copied_bytes > 0) {
         statistics_.copied_bytes_by_host[ToString(attachment.host_address)] += traffic.copied_bytes;
       }
-      const usage::Counts counts = {traffic.outbound_bytes, traffic.inbound_bytes,
-                                    traffic.outbound_packets, traffic.inbound_packets};
+      const uint64_t outbound_bytes = copy_allowances_[attachment.host_address].GetBilledBytes(
+          now, traffic.outbound_bytes, traffic.copied_bytes);
+      const usage::Counts counts = {outbound_bytes, traffic.inbound_bytes, traffic.outbound_packets,
+                                    traffic.inbound_packets};
       if (counts == usage::Counts()) continue;
       result.emplace_back(usage::VmKey{attachment.tenant, attachment.vm}, counts);
       statistics_.total += counts;
       recent_counts_[attachment.tenant] += counts;
     }
   }
-  UpdateRates(os::ReadClock());
+  UpdateRates(now);
   return result;
 }
 

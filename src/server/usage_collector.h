@@ -8,6 +8,7 @@
 #include "base/counters.h"
 #include "base/time.h"
 #include "fastpath/vm_writer.h"
+#include "usage/copy_allowance.h"
 #include "usage/counts.h"
 
 namespace shardnat::server {
@@ -51,6 +52,7 @@ class UsageCollector {
   const WorkerCaller call_worker_;
   mutable std::mutex mutex_;  // Guards the rest.
   std::vector<fastpath::VmUsage> inherited_usage_;
+  std::map<Ipv4Address, usage::CopyAllowance> copy_allowances_;  // By host.
   Statistics statistics_;
   std::map<TenantId, usage::Counts> recent_counts_;
   Time recent_start_time_ = kNever;

@@ -9,6 +9,7 @@ import pytest
 
 from harness.api import Api
 from harness.cluster import SERVER_ADDRESS
+from harness.flow import MESSAGE_SIZE
 from harness.waiting import wait_until
 
 FIELDS = ("outbound_bytes", "inbound_bytes", "outbound_packets", "inbound_packets")
@@ -162,12 +163,21 @@ def test_replay_adds_nothing(start_cluster, start_traffic):
         cluster.wait_until_healthy()
     traffic.stop()
     usage = read_usage(cluster, 1)
-    for direction in ("outbound", "inbound"):
+    status = cluster.wait_until_healthy()
+    replay_count = sum(node["counters"]["frames_replayed"]
+                       for role in ("hosts", "routers", "shards") for node in status[role])
+    assert replay_count > 0
+    copied_bytes = sum(sum(shard["copied_bytes"].values()) for shard in status["shards"])
+    # A delivered packet goes unbilled only if a copy has replaced it.
+    copy_counts = {"outbound": copied_bytes // (MESSAGE_SIZE + HEADER_SIZE),
+                   "inbound": replay_count}
+    for direction, copy_count in copy_counts.items():
         sent_count = sum(getattr(flow, direction).sent_count for flow in flows)
         # The replies that the stopped router loses reach no shard.
-        lost_count = sum(len(flow.inbound.missing) for flow in flows if direction == "inbound")
+        lost_count = sum(len(getattr(flow, direction).missing) for flow in flows)
         assert lost_count < sent_count / 2
-        assert 0.9 * (sent_count - lost_count) < usage[f"{direction}_packets"] <= sent_count
+        min_count = sent_count - lost_count - min(copy_count, replay_count)
+        assert min_count <= usage[f"{direction}_packets"] <= sent_count
 
 
 def test_cursor_returns_each_complete_minute_once(start_cluster):
