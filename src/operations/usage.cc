@@ -59,10 +59,10 @@ absl::Status SealView(OperatorClient& client, const store::ClusterState& state, 
   return absl::OkStatus();
 }
 
-// The listing of `view` must cover the period of `query`.
 absl::StatusOr<usage::ReadPlan> PlanQuery(OperatorClient& client, const store::ClusterState& state,
                                           const usage::Query& query, UsageView& view) {
-  if (const Period period = GetListingPeriod(view.ledger, query.period); period != query.period) {
+  if (const Period period = GetListingPeriod(view.ledger, query.period);
+      !view.listing.period.Contains(period)) {
     ASSIGN_OR_RETURN(view.listing, RepeatUsageListing(client, state, view.listing, period));
   }
   return PlanRead(view.ledger, view.listing.inventories, query, view.listing.GetPresentMinute());
@@ -140,8 +140,13 @@ absl::StatusOr<UsagePage> ReadPage(OperatorClient& client, const store::ClusterS
     cursor.next_key = {round_down(first_retained + usage::kMinutesPerHour + length)};
     return UsagePage{{}, cursor, false};
   }
-  const usage::Query query = {period, length, tenant, false, cursor.next_key, limit + 1};
+  usage::Query query = {period, length, tenant, false, cursor.next_key, limit + 1};
   ASSIGN_OR_RETURN(usage::ReadPlan plan, PlanQuery(client, state, query, view));
+  // The intervals before a lost file stay readable.
+  while (!plan.gaps.empty() && query.period.end - start > length) {
+    query.period.end = start + round_down((query.period.end - start) / 2);
+    ASSIGN_OR_RETURN(plan, PlanQuery(client, state, query, view));
+  }
   if (!plan.gaps.empty()) {
     std::ranges::copy(DescribeSilentMembers(state, view.listing), std::back_inserter(plan.gaps));
     return MakeIncompleteUsageError(plan.gaps);
@@ -152,7 +157,7 @@ absl::StatusOr<UsagePage> ReadPage(OperatorClient& client, const store::ClusterS
     page.next_cursor.next_key = page.records.rbegin()->first;
     page.records.erase(page.next_cursor.next_key);
   } else {
-    const Minute next_start = round_down(FindNextCounts(view.ledger, period.end));
+    const Minute next_start = round_down(FindNextCounts(view.ledger, query.period.end));
     page.next_cursor.next_key = {next_start};
     page.is_last = next_start >= complete_end;
   }
@@ -163,9 +168,13 @@ absl::StatusOr<UsagePage> ReadPage(OperatorClient& client, const store::ClusterS
 absl::StatusOr<UsageTotals> ReadTotals(OperatorClient& client, const store::ClusterState& state,
                                        TenantId tenant, Period period, bool lists_vms) {
   const Minute last_end = GetLastEndedMinute();
-  ASSIGN_OR_RETURN(UsageView view, OpenView(client, state, period, kUsageListingTimeout));
+  const bool has_ended = period.end <= last_end;
+  // Until a seal gives them a minute, the late counts of all periods belong to the present.
+  ASSIGN_OR_RETURN(
+      UsageView view,
+      OpenView(client, state, has_ended ? period : Period{0, UINT32_MAX}, kUsageListingTimeout));
   UsageTotals totals;
-  if (period.end <= last_end) {
+  if (has_ended) {
     absl::Status status = SealView(client, state, period, view);
     if (absl::IsAborted(status)) return status;
     if (!status.ok()) totals.gaps.emplace_back(status.message());

@@ -77,7 +77,7 @@ absl::StatusOr<UsageListing> ListUsageFiles(OperatorClient& client,
   });
   NodeReplies replies = RequestInventories(client, serving_shards, period, kUsageListingTimeout);
   replies.merge(idle_replies.get());
-  UsageListing listing;
+  UsageListing listing = {period};
   RETURN_IF_ERROR(AddInventoryReplies(state, replies, listing));
   return listing;
 }
@@ -87,7 +87,7 @@ absl::StatusOr<UsageListing> RepeatUsageListing(OperatorClient& client,
                                                 const UsageListing& listing, usage::Period period) {
   std::vector<std::string> names;
   for (const auto& [shard, inventory] : listing.inventories) names.push_back(ToString(shard));
-  UsageListing result = {.errors = listing.errors};
+  UsageListing result = {.period = period, .errors = listing.errors};
   RETURN_IF_ERROR(AddUsageInventories(client, state, names, period, kUsageListingTimeout, result));
   return result;
 }

@@ -14,6 +14,7 @@ namespace shardnat::operations {
 inline constexpr Duration kUsageListingTimeout = 2s;
 
 struct UsageListing {
+  usage::Period period;
   usage::Inventories inventories;
   std::map<ShardId, absl::Status> errors;
   usage::Minute first_retained_minute = 0;  // The highest of a member.

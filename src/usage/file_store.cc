@@ -99,12 +99,21 @@ void FileStore::ExpireFiles(Minute first_retained_minute, uint16_t retention_day
   if (days.size() <= retention_days) return;
   const Minute limit =
       std::min(first_retained_minute, *std::next(days.rbegin(), retention_days) * kMinutesPerDay);
-  const Minute pinned_limit = limit - std::min(limit, retention_days * kMinutesPerDay);
+  first_retained_minute_ = limit;
+  first_retained_pinned_minute_ = limit - std::min(limit, retention_days * kMinutesPerDay);
   for (auto file = files_.begin(); file != files_.end();) {
-    const FileId& id = file->first;
-    const bool has_expired = id.GetPeriod().end <= (id.IsPinned() ? pinned_limit : limit);
-    file = has_expired ? EraseEntry(file) : std::next(file);
+    file = IsBeforeRetention(file->first) ? EraseEntry(file) : std::next(file);
   }
+}
+
+bool FileStore::HasExpired(const FileId& id) const {
+  const std::lock_guard lock(mutex_);
+  return IsBeforeRetention(id);
+}
+
+bool FileStore::IsBeforeRetention(const FileId& id) const {
+  return id.GetPeriod().end <=
+         (id.IsPinned() ? first_retained_pinned_minute_ : first_retained_minute_);
 }
 
 absl::Status FileStore::Save() {

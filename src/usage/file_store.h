@@ -40,6 +40,8 @@ class FileStore {
   // Keeps all files of the latest `retention_days` + 1 days that have any, so that a wrong clock
   // deletes nothing. A pinned file is kept twice as long, for the later minute that may need it.
   void ExpireFiles(Minute first_retained_minute, uint16_t retention_days);
+  // By the limits of the last ExpireFiles().
+  bool HasExpired(const FileId& id) const;
   // Writes the added files, and deletes the replaced and expired ones.
   absl::Status Save();
   size_t GetUnsavedSize() const;
@@ -74,7 +76,8 @@ class FileStore {
   };
   using Iterator = std::map<FileId, Entry>::iterator;
 
-  // These four need `mutex_`.
+  // These five need `mutex_`.
+  bool IsBeforeRetention(const FileId& id) const;
   bool IsNeeded(const FileName& name) const;
   bool IsDeletable(const FileName& name) const;
   void InsertEntry(const FileName& name, FileContent unsaved_content);
@@ -96,8 +99,10 @@ class FileStore {
   const std::filesystem::path directory_;
   std::mutex save_mutex_;  // Serializes the changes of the disk.
   mutable std::mutex mutex_;
-  std::map<FileId, Entry> files_;      // Guarded by mutex_.
-  std::set<FileName> obsolete_names_;  // They may be on disk. Guarded by mutex_.
+  std::map<FileId, Entry> files_;            // Guarded by mutex_.
+  std::set<FileName> obsolete_names_;        // They may be on disk. Guarded by mutex_.
+  Minute first_retained_minute_ = 0;         // Guarded by mutex_.
+  Minute first_retained_pinned_minute_ = 0;  // Guarded by mutex_.
 
   // Only for VerifyFiles().
   FileId last_scrubbed_id_;

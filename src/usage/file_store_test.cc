@@ -144,6 +144,7 @@ TEST_F(FileStoreTest, ClockStepBeyondTheRetentionDeletesNothingAndCountsFollowIt
   AddBytes(1s, 1);
   AddBytes(std::chrono::minutes(kYear), 10);
   files_.ExpireFiles(kHourStart + kYear - 2 * kMinutesPerDay, /*retention_days=*/2);
+  EXPECT_FALSE(files_.HasExpired(kFirstHour));
   AddBytes(9s, 100);
   EXPECT_THAT(ListBytesByMinute(files_), ElementsAre(std::pair(0, 101), std::pair(kYear, 10)));
   EXPECT_EQ(recorder_.GetOpenMinute(), kHourStart);

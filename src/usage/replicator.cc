@@ -159,8 +159,7 @@ bool Replicator::IsCatchingUp(Time now) {
                               [&](ShardId peer) { return compared_peers_.contains(peer); });
 }
 
-void Replicator::PullFiles(Time now, Minute first_retained_minute,
-                           const std::stop_token& stop_token) {
+void Replicator::PullFiles(Time now, const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
   const store::ClusterStatePointer state = get_state_();
   UpdateDuties(state);
@@ -176,8 +175,7 @@ void Replicator::PullFiles(Time now, Minute first_retained_minute,
     if (now < next_pull_times_[peer]) continue;
     invalidated_peers_.erase(peer);
     lock.unlock();
-    const absl::Status status =
-        PullFromShard(*state, peer, duties.sources, first_retained_minute, stop_token);
+    const absl::Status status = PullFromShard(*state, peer, duties.sources, stop_token);
     const bool has_fetch_failed = fetch_start_time_.load() != kNever && !status.ok();
     lock.lock();
     fetch_start_time_ = kNever;
@@ -201,7 +199,6 @@ void Replicator::PullFiles(Time now, Minute first_retained_minute,
 
 absl::Status Replicator::PullFromShard(const store::ClusterState& state, ShardId peer,
                                        const std::set<ShardId>& sources,
-                                       Minute first_retained_minute,
                                        const std::stop_token& stop_token) try {
   if (stop_token.stop_requested()) return absl::CancelledError();
   // A surplus copy is repaired too, because its damage may mean a lost count.
@@ -228,9 +225,7 @@ absl::Status Replicator::PullFromShard(const store::ClusterState& state, ShardId
     for (const json& text : listing.value(key, json::array())) {
       if (stop_token.stop_requested()) return absl::CancelledError();
       ASSIGN_OR_RETURN(const FileName name, ReadFileName(text));
-      const bool is_retained =
-          name.id.IsPinned() || name.id.GetPeriod().end > first_retained_minute;
-      const bool is_required = sources.contains(name.id.shard) && is_retained;
+      const bool is_required = sources.contains(name.id.shard) && !files_.HasExpired(name.id);
       if (!(is_required || damaged_ids.contains(name.id)) || !files_.Lacks(name)) continue;
       ASSIGN_OR_RETURN(
           const json file,

@@ -36,9 +36,8 @@ class Replicator {
 
   // Returns OK once another shard has saved the file, or if there is no other shard.
   absl::Status PushFile(Time now, const FileName& name, const FileContent& content);
-  // Pulls from the shards that are due. Ignores unpinned files that end before
-  // `first_retained_minute`.
-  void PullFiles(Time now, Minute first_retained_minute, const std::stop_token& stop_token);
+  // Pulls from the shards that are due.
+  void PullFiles(Time now, const std::stop_token& stop_token);
 
   // The shards whose files this process has compared with those of their other holder. Until then
   // it may lack some, because its disk can be empty or old.
@@ -65,8 +64,7 @@ class Replicator {
                                            nlohmann::json request, Duration timeout) const;
   absl::Status AddEncodedFile(const nlohmann::json& message);
   absl::Status PullFromShard(const store::ClusterState& state, ShardId peer,
-                             const std::set<ShardId>& sources, Minute first_retained_minute,
-                             const std::stop_token& stop_token);
+                             const std::set<ShardId>& sources, const std::stop_token& stop_token);
 
   const ShardId shard_;
   const uint64_t process_id_;

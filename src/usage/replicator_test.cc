@@ -62,7 +62,7 @@ class ReplicatorTest : public testing::Test {
   void PullEverywhere() {
     for (size_t round = 0; round < shards_.size(); ++round) {
       now_ += 1min;
-      for (auto& [id, shard] : shards_) shard.replicator.PullFiles(now_, 0, {});
+      for (auto& [id, shard] : shards_) shard.replicator.PullFiles(now_, {});
     }
   }
 
@@ -102,7 +102,7 @@ class ReplicatorTest : public testing::Test {
   }
 
   bool IsCatchingUp(ShardId id) { return shards_.at(id).replicator.IsCatchingUp(now_); }
-  void PullOnce(ShardId id) { shards_.at(id).replicator.PullFiles(now_, 0, {}); }
+  void PullOnce(ShardId id) { shards_.at(id).replicator.PullFiles(now_, {}); }
 
   ShardId GetPartner() const { return SelectHolders(state_, kOrigin).at(1); }
 

@@ -72,12 +72,12 @@ absl::StatusOr<std::unique_ptr<UsageService>> UsageService::Start(Options option
   }));
   service.threads_.push_back(StartPeriodicThread(
       kVerificationInterval, std::bind_front(&UsageService::VerifyFiles, &service)));
-  service.threads_.push_back(StartPeriodicThread(kPullCheckInterval, [&service](
-                                                                         const auto& stop_token) {
-    if (!service.is_loaded_) return;
-    service.replicator_.PullFiles(os::ReadClock(), service.GetFirstRetainedMinute(), stop_token);
-    service.MergeHours(stop_token);
-  }));
+  service.threads_.push_back(
+      StartPeriodicThread(kPullCheckInterval, [&service](const auto& stop_token) {
+        if (!service.is_loaded_) return;
+        service.replicator_.PullFiles(os::ReadClock(), stop_token);
+        service.MergeHours(stop_token);
+      }));
   return result;
 }
 

@@ -4,6 +4,7 @@ import json
 import shutil
 import socket
 import time
+from pathlib import Path
 
 from harness.api import Api
 from harness.etcd import EtcdClient
@@ -81,6 +82,7 @@ def test_late_counts_reach_the_cursor_once_and_change_no_returned_minute(start_c
         wait_for_status_check(cluster)
     assert count_packets(cluster, *period) == 5
     assert count_packets(cluster) == 4325
+    assert count_packets(cluster, "--from", (minute + 2) * 60) == 4320
     wait_until(lambda: follow_cursor() == 4325, "the cursor returns the late counts", 75)
     assert [record["outbound_packets"] for record in records] == [5, 4320]
     assert api.list_items("usage", key="records") == records
@@ -161,3 +163,34 @@ def test_sum_with_a_silent_shard_is_an_error_unless_its_period_has_ended(start_c
     assert api.send_request("GET", "/v1/tenants/1/usage")[0] == 503
     status, usage = api.send_request("GET", f"/v1/tenants/1/usage?to={(minute + 5) * 60}")
     assert status == 200 and usage["outbound_packets"] == 5
+
+
+def test_loss_of_both_copies_fails_only_the_queries_of_their_minute(start_cluster):
+    cluster = start_cluster(shards=3)
+    api = Api(cluster)
+    minute = get_current_minute() - 10
+    cluster.stop_node("shard-0")
+    directory = get_usage_directory(cluster, "shard-0")
+    names = [write_usage_file(directory, "shard-0", minute + index, 1, index + 1).name
+             for index in range(3)]
+    cluster.start_node("shard-0")
+    wait_for_status_check(cluster)
+    records = api.list_items("usage", key="records")
+    assert [record["outbound_packets"] for record in records] == [1, 2, 3]
+    for shard in SHARDS:
+        cluster.pause_node(shard)
+    for path in cluster.state_directory.glob(f"nodes/*/flow-log/usage/{Path(names[1]).stem}.*"):
+        path.unlink()
+    for shard in SHARDS:
+        cluster.resume_node(shard)
+
+    def read_first_page():
+        status, page = api.send_request("GET", f"/v1/usage?from={minute * 60}")
+        return page if status == 200 else None
+
+    page = wait_until(read_first_page, "the first minute can be read")
+    assert page["records"] == records[:1]
+    status, error = api.send_request("GET", f"/v1/usage?cursor={page['next_cursor']}")
+    assert status == 503 and names[1] in error["error"]
+    assert cluster.run("tenant", "usage", 1, check=False).returncode == 1
+    assert count_packets(cluster, "--from", (minute + 2) * 60) == 3
