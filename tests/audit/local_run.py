@@ -11,7 +11,9 @@ from pathlib import Path
 from audit.faults.schedule import inject_faults
 from audit.history import History
 from audit.plan import FIRST_PORT, HOST_COUNT, NODE_SETTINGS, TENANTS, Plan, write_plan
-from audit.records import Recorder, Whois, read_records
+from audit.records import Bill, Recorder, Whois, read_records
+from harness.api import Api
+from harness.billing import BillingClient
 from harness.cluster import Cluster
 
 _STARTUP_S = 4.0
@@ -26,6 +28,8 @@ def record_local_run(seed: int, fabric: str, duration_s: float, directory: Path)
     with contextlib.ExitStack() as resources:
         resources.callback(cluster.stop)
         _start_cluster(cluster, seed, fabric)
+        billing_client = BillingClient(Api(cluster))
+        resources.callback(billing_client.stop)
         plan = Plan(seed, time.time() + _STARTUP_S, duration_s)
         write_plan(plan, directory)
         processes = _spawn_processes(cluster, directory)
@@ -36,6 +40,9 @@ def record_local_run(seed: int, fabric: str, duration_s: float, directory: Path)
                 raise subprocess.CalledProcessError(process.returncode, process.args)
         (directory / "status.json").write_text(json.dumps(cluster.get_status()))
         _record_whois_answers(cluster, History(plan, read_records(directory)), directory)
+        violations = billing_client.list_violations(TENANTS)
+        with contextlib.closing(Recorder(directory, "billing")) as recorder:
+            recorder.write(Bill(time.time(), len(billing_client.records), violations))
 
 
 def _start_cluster(cluster: Cluster, seed: int, fabric: str) -> None:

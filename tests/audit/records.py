@@ -117,8 +117,15 @@ class Session(NamedTuple):
     state: str
 
 
+class Bill(NamedTuple):
+    """What a client has read from the usage cursor, and how later queries contradict it."""
+    time: float
+    record_count: int
+    violations: list[str]
+
+
 Record = Union[Open, Send, Receive, SocketEvent, Exit, Action, Coverage, OperatorFailure, Status,
-               Whois, Session]
+               Whois, Session, Bill]
 _RECORD_TYPES = {record_type.__name__: record_type for record_type in get_args(Record)}
 
 

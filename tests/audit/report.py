@@ -8,7 +8,7 @@ from audit.checks.registry import CHECKS
 from audit.checks.validity import count_audited_flows
 from audit.checks.violation import Violation
 from audit.history import History
-from audit.records import Action, Coverage, Exit, Send, Status, Whois
+from audit.records import Action, Bill, Coverage, Exit, Send, Status, Whois
 
 _MAX_EXAMPLE_COUNT = 5
 
@@ -44,6 +44,7 @@ def _measure_coverage(history: History) -> dict[str, object]:
              for status in history.list_records(Status)), default=0),
         "messages": len(history.list_records(Send)),
         "whois": dict(collections.Counter(row.result for row in history.list_records(Whois))),
+        "usage records": sum(bill.record_count for bill in history.list_records(Bill)),
     }
     states = history.list_records(Coverage)
     for name in sorted({row.name for row in states}):

@@ -2,7 +2,7 @@
 
 from typing import Callable, Iterator
 
-from audit.checks import (admission, connections, delivery, placement, ports, refusals,
+from audit.checks import (admission, billing, connections, delivery, placement, ports, refusals,
                           replication, validity)
 from audit.checks.violation import Violation
 from audit.history import History
@@ -30,4 +30,5 @@ CHECKS: list[tuple[str, Callable[[History], Iterator[Violation]]]] = [
     ("P6", admission.check_new_flows),
     ("P6", ports.check_port_release),
     ("log", ports.check_attribution),
+    ("API", billing.check_usage_cursor),
 ]
