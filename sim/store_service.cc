@@ -36,6 +36,7 @@ StoreService::StoreService(World& world, Network& network, Duration request_time
 store::TransactionResult StoreService::ExecuteTransaction(const store::Transaction& transaction) {
   const store::Revision previous_revision = store_.revision();
   store::TransactionResult result = store_.Execute(transaction);
+  result.store_id = GetVersion().GetStoreId();
   if (store_.revision() == previous_revision) return result;
 
   const std::vector<store::KeyValue> changes = store_.ListChanges(previous_revision);
@@ -86,6 +87,7 @@ void StoreService::SubmitTransaction(Node client, store::Transaction transaction
 store::ClusterStatePointer StoreService::StartWatch(Node client, StateHandler handler) {
   const auto watch = std::make_shared<Watch>(Watch{client, std::move(handler), GetVersion()});
   watches_[client] = watch;
+  watch->builder.SetStoreId(GetVersion().GetStoreId());
   watch->state = watch->builder.ApplyListing(store_.revision(), store_.ListChanges());
   return watch->state;
 }
@@ -150,6 +152,7 @@ void StoreService::DeliverWatchEvent(Watch& watch, Version version,
   const Version previous = std::exchange(watch.delivered_version, version);
   store::ClusterStatePointer state;
   if (version.restore_count != previous.restore_count) {
+    watch.builder.SetStoreId(version.GetStoreId());
     state = watch.builder.ApplyListing(version.revision, entries);
   } else {
     std::erase_if(entries, [&](const auto& entry) { return entry.revision <= previous.revision; });

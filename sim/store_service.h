@@ -54,6 +54,8 @@ class StoreService {
  private:
   // Orders the store's states, also across restores.
   struct Version {
+    store::StoreId GetStoreId() const { return restore_count + 1; }
+
     int restore_count = 0;
     store::Revision revision = 0;
 

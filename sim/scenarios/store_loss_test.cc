@@ -53,6 +53,16 @@ TEST_F(StoreLossTest, WitnessWithoutAReplicaKeepsAReplacedBuddyFromTakingOver) {
   HealAndAuditFlows();
 }
 
+TEST_F(StoreLossTest, ReplacedBuddyThatReachesOnlyTheRestoredStoreDoesNotTakeOver) {
+  RestoreBackup();
+  sim_.IsolateFromStore({kShardA});
+  sim_.CutLinks({kShardB}, {kShardA, kShardC, kShardD});
+  sim_.cluster().ResumeNode(kShardB);
+  sim_.RunFor(5s);
+  EXPECT_EQ(sim_.GetOwner(kSlice), kShardA);
+  HealAndAuditFlows();
+}
+
 TEST_F(StoreLossTest, WitnessPreventsTheResetOfASliceWithAPausedBuddy) {
   sim_.cluster().PauseNode(kShardD);
   for (const Node shard : {kShardA, kShardB}) sim_.cluster().CrashNode(shard);

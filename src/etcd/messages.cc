@@ -31,6 +31,10 @@ store::Revision GetRevision(const json& object, const char* field) {
   return std::stoll(object.at(field).get<std::string>());
 }
 
+store::StoreId GetStoreId(const json& message) {
+  return std::stoull(message.at("header").value("cluster_id", "0"));
+}
+
 store::KeyValue DecodeEntry(const json& entry) {
   return {GetBytes(entry, "key"), GetBytes(entry, "value"), GetRevision(entry, "mod_revision")};
 }
@@ -94,7 +98,8 @@ absl::StatusOr<store::TransactionResult> DecodeTransactionResponse(
     store::TransactionResult result{.outcome = message.value("succeeded", false)
                                                    ? store::Outcome::kApplied
                                                    : store::Outcome::kRejected,
-                                    .revision = GetRevision(message.at("header"), "revision")};
+                                    .revision = GetRevision(message.at("header"), "revision"),
+                                    .store_id = GetStoreId(message)};
     const json& operations = message["responses"];
     size_t index = operations.size() - read_keys.size();
     for (const std::string& key : read_keys) {
@@ -122,7 +127,8 @@ std::string EncodeProbeRequest() { return json{{"key", EncodeBytes(store::kKeyPr
 
 absl::StatusOr<EntryBatch> DecodeRangeResponse(std::string_view response) {
   return DecodeJson<EntryBatch>(response, [](json& message) {
-    EntryBatch batch{GetRevision(message.at("header"), "revision")};
+    EntryBatch batch{.revision = GetRevision(message.at("header"), "revision"),
+                     .store_id = GetStoreId(message)};
     for (const json& entry : message["kvs"]) batch.entries.push_back(DecodeEntry(entry));
     return batch;
   });

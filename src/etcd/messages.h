@@ -18,6 +18,7 @@ inline constexpr std::string_view kWatchPath = "/v3/watch";
 struct EntryBatch {
   store::Revision revision = 0;
   std::vector<store::KeyValue> entries;  // A deleted key has revision 0.
+  store::StoreId store_id = 0;
 };
 
 struct WatchEvent {

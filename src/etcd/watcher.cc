@@ -49,13 +49,15 @@ void Watcher::SelectMember() {
 absl::Status Watcher::HandleSelection(const absl::StatusOr<HedgedCaller::Response>& response,
                                       Time start_time) {
   RETURN_IF_ERROR(response.status());
-  ASSIGN_OR_RETURN(const store::Revision revision, DecodeRevision(response->body));
+  ASSIGN_OR_RETURN(const EntryBatch probe, DecodeRangeResponse(response->body));
   member_index_ = response->member_index;
-  needs_listing_ |= revision < cursor_.revision();
+  needs_listing_ |=
+      probe.revision < cursor_.revision() || (state_ && state_->store_id != probe.store_id);
   if (needs_listing_) {
     ListKeys();
+    builder_.SetStoreId(probe.store_id);
   } else {
-    pending_probe_ = {revision, start_time};
+    pending_probe_ = {probe.revision, start_time};
     StartWatch(cursor_.PrepareResumption());
     ScheduleListing();  // The cursor compares only one write.
   }

@@ -30,6 +30,11 @@ FailureDetector::FailureDetector(Context& context, RecordClient& records)
       record_(records.record()),
       contact_generation_(record_.generation) {}
 
+void FailureDetector::HandleOwnerMessage(Time now) {
+  last_owner_message_time_ = now;
+  contact_store_id_ = context_.environment.GetClusterState().store_id;
+}
+
 void FailureDetector::HandleWitnessReport(Time now, store::ReplicaId sender,
                                           const WitnessReport& report) {
   is_outgoing_buddy_dismissed_ |= sender == record_.outgoing_buddy &&
@@ -221,6 +226,17 @@ bool FailureDetector::ShouldReplaceSilentOwner(Time now, bool is_link_up) {
   return duration >= query_delay + GetQueryDuration(*witnesses);
 }
 
+bool FailureDetector::CanTrustRecord(Time now) {
+  if (!suspicion_->witnesses->Summarize(now).AreAllSilent()) return true;
+  // The swap itself would apply to a backup before its answer revealed the restore.
+  if (!records_.HasRecentAnswer(now)) {
+    records_.RequestRead();
+    return false;
+  }
+  return records_.store_id() == 0 || contact_store_id_ == 0 ||
+         records_.store_id() == contact_store_id_;
+}
+
 void FailureDetector::PollTakeover(Time now, uint64_t offered_generation) {
   const PeerLink link = context_.environment.GetPeerLink(record_.id, record_.owner.shard);
   // Offers also arrive over a link that works in one direction only.
@@ -230,6 +246,7 @@ void FailureDetector::PollTakeover(Time now, uint64_t offered_generation) {
   // A worker can run without acting as the owner, for example if a restored record names it.
   const bool is_acting =
       now < last_owner_message_time_ + context_.settings.GetConfirmationTimeout() / 2;
+  if (contact_store_id_ == 0) contact_store_id_ = context_.environment.GetClusterState().store_id;
   if (link.is_up && is_acting && !has_restarted) {
     suspicion_.reset();
     last_input_time_ = Time::min();
@@ -239,6 +256,7 @@ void FailureDetector::PollTakeover(Time now, uint64_t offered_generation) {
   const bool is_due = has_restarted ? ConfirmRecord(now, record_.owner.shard)
                                     : ShouldReplaceSilentOwner(now, link.is_up);
   if (!ConfirmDismissal(now, offered_generation) || !is_due || !records_.CanWrite(now)) return;
+  if (!CanTrustRecord(now)) return;
   if (last_takeover_attempt_.generation != record_.generation + 1) {
     last_takeover_attempt_ = {record_.generation + 1, now,
                               has_restarted ? "has restarted" : "is silent"};

@@ -29,7 +29,7 @@ class FailureDetector {
   FailureDetector(Context& context, RecordClient& records);
 
   // The owner's replica has sent a message of its stream.
-  void HandleOwnerMessage(Time now) { last_owner_message_time_ = now; }
+  void HandleOwnerMessage(Time now);
   void HandleFabricInput(Time now, bool is_copy, bool is_confirmed);
   void HandleWitnessReport(Time now, store::ReplicaId sender, const WitnessReport& report);
   void HandleRecordNotice(const store::SliceRecord& record);
@@ -89,6 +89,8 @@ class FailureDetector {
   Duration GetQueryDelay(Time now, bool is_link_up) const;
   bool HasRecentInput(Time now) const;
   Duration GetQueryDuration(const WitnessSet::Summary& witnesses) const;
+  // Whether a witness, or a store that has not been replaced, would know of a later record.
+  bool CanTrustRecord(Time now);
   void PollTakeover(Time now, uint64_t offered_generation);
   void PollReset(Time now);
 
@@ -97,7 +99,8 @@ class FailureDetector {
 
   store::SliceRecord record_;  // As of the last Poll().
   Time record_change_time_ = Time::min();
-  uint64_t contact_generation_;  // Each later generation counts as a proof of liveness.
+  uint64_t contact_generation_;          // Each later generation counts as a proof of liveness.
+  store::StoreId contact_store_id_ = 0;  // The watch's at `last_owner_message_time_`.
   Time last_owner_message_time_ = Time::min();
   Time last_input_time_ = Time::min();  // Since the owner was last heard.
   std::optional<Suspicion> suspicion_;

@@ -79,6 +79,7 @@ bool RecordClient::HandleResult(Time now, store::RequestId id,
     needs_read_ = true;
   } else {
     last_answer_time_ = now;
+    store_id_ = result.store_id;
     if (is_probe) last_probe_answer_time_ = now;
     HandleRead(request, result.reads.at(0));
   }

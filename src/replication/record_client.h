@@ -46,6 +46,8 @@ class RecordClient {
   bool CanWrite(Time now) const;
   // Whether the store has just answered a request, so that a write will probably have an outcome.
   bool HasRecentAnswer(Time now) const;
+  // Of the last answer, or 0 if another shard has relayed it.
+  store::StoreId store_id() const { return store_id_; }
   // Submits a write whose condition is always false, unless one is outstanding or recent.
   void ProbeWriteAccess(Time now);
   bool HasRecentProbeAnswer(Time now) const;
@@ -100,6 +102,7 @@ class RecordClient {
   Time confirmation_time_ = Time::min();
   Time last_answer_time_ = Time::min();
   Time last_probe_answer_time_ = Time::min();
+  store::StoreId store_id_ = 0;
   Request read_;
   Request write_;
   Request probe_;

@@ -69,6 +69,7 @@ absl::StatusOr<store::ClusterStatePointer> ReadClusterState(const nat::SavedBloc
     entries.push_back({entry.key(), entry.value(), entry.revision()});
   store::ClusterState state =
       *store::ClusterStateBuilder().ApplyListing(message.revision(), entries);
+  state.store_id = message.store_id();
   state.is_seed = true;
   return std::make_shared<const store::ClusterState>(std::move(state));
 }
@@ -102,6 +103,7 @@ void AddNewerRecords(const store::RecordTable<Record>& source, store::RecordTabl
 std::string EncodeChanges(const store::ClusterState& previous, const store::ClusterState& state) {
   proto::SavedClusterState message;
   if (state.revision != previous.revision) message.set_revision(state.revision);
+  if (state.store_id != previous.store_id) message.set_store_id(state.store_id);
   const auto add_record = [&](const auto& record, store::Revision revision) {
     store::Transaction::Write write = store::EncodeRecord(record);
     proto::SavedClusterState::Entry& entry = *message.add_entries();

@@ -23,6 +23,7 @@ namespace shardnat::store {
 // Every table must also be in VisitTablePairs().
 struct ClusterState {
   Revision revision = 0;
+  StoreId store_id = 0;
   // The Unix time of a read for a change, or 0. It is the least generation of the tenants, rules
   // and intents that the change writes, so they supersede any that the store has lost.
   uint64_t read_time_ms = 0;

@@ -19,6 +19,8 @@ class ClusterStateBuilder {
   // lost, and their repairs, unless CheckSeed() fails.
   void SetSeed(ClusterStatePointer seed) { seed_ = std::move(seed); }
 
+  void SetStoreId(StoreId id) { state_.store_id = id; }
+
   // Takes all keys of the store at `revision`: at the start, and whenever the watch was
   // interrupted.
   ClusterStatePointer ApplyListing(Revision revision, std::span<const KeyValue> entries);

@@ -12,6 +12,10 @@ namespace shardnat::store {
 // Counts the store's write transactions. It restarts lower if the store is restored from a backup.
 using Revision = int64_t;
 
+// etcd's cluster id, which changes with every documented replacement or restore. 0 if it is
+// unknown.
+using StoreId = uint64_t;
+
 struct KeyValue {
   std::string key;
   std::string value;
@@ -51,6 +55,7 @@ struct TransactionResult {
   Outcome outcome = Outcome::kUnknown;
   Revision revision = 0;  // The store's revision, which is that of the writes if they applied.
   std::vector<KeyValue> reads;  // One for each of Transaction::reads; empty if kUnknown.
+  StoreId store_id = 0;
 };
 
 enum class RequestId : uint64_t {};
