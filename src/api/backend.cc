@@ -67,8 +67,10 @@ void Backend::ResolveLostRecords() {
     const std::lock_guard lock(mutex_);
     return state_ != nullptr ? state_->repairs : decltype(state_->repairs)();
   };
-  if (list_repairs().empty()) return;
+  if (has_asked_shards_ && list_repairs().empty()) return;
   const operations::ClusterStatus status = client_->GetStatus();
+  if (status.store_error.empty() && !status.IsStoreBehind()) has_asked_shards_ = true;
+  if (list_repairs().empty()) return;
   if (!status.store_error.empty() || status.IsStoreBehind() ||
       status.ListShardsWithStoreAccess().empty()) {
     return;
@@ -94,6 +96,9 @@ absl::StatusOr<store::ClusterStatePointer> Backend::GetState() const {
     return absl::UnavailableError("the API has yet to read etcd");
   if (os::ReadClock() - confirmation_time > kMaxStateAge) {
     return absl::UnavailableError("the API cannot reach etcd");
+  }
+  if (!has_asked_shards_) {
+    return absl::UnavailableError("the shards have yet to confirm that etcd has all records");
   }
   if (!state_->repairs.empty()) {
     return absl::UnavailableError("etcd has lost data that the shards have yet to write back");

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <functional>
 #include <memory>
@@ -42,6 +43,8 @@ class Backend {
   mutable std::condition_variable_any state_changed_;
   store::ClusterStatePointer state_;    // Guarded by mutex_.
   placement::MapPointer complete_map_;  // Of the last state without repairs. Guarded by mutex_.
+  // The watch cannot notice a loss of data that precedes its first listing.
+  std::atomic<bool> has_asked_shards_ = false;
   std::mutex usage_mutex_;
   std::shared_ptr<const operations::TenantList> usage_;  // Guarded by usage_mutex_.
   Time usage_time_;                                      // Guarded by usage_mutex_.

@@ -32,15 +32,14 @@ nlohmann::json DescribeHost(HostId id, const HostRecord* record) {
 absl::Status StoreHost(const Call& call, HostRecord record) {
   const auto is_stored = [&](const store::ClusterState& state) {
     const HostRecord* current = state.hosts.Find(record.id);
-    if (current == nullptr) return record.is_removed;
+    if (current == nullptr) return false;
     HostRecord repetition = record;
     repetition.generation = current->generation;
     repetition.revision = current->revision;
     return repetition == *current;
   };
   // Hosts are not trusted, so a repetition costs etcd nothing, and changes are spaced.
-  if (const HostRecord* current = FindRegisteredHost(call.state, record.id);
-      current && !record.is_removed) {
+  if (const HostRecord* current = FindRegisteredHost(call.state, record.id)) {
     if (is_stored(call.state)) return absl::OkStatus();
     const absl::Time change_time = absl::FromUnixMicros(static_cast<int64_t>(current->generation));
     if (absl::AbsDuration(absl::Now() - change_time) < absl::Seconds(1)) {
@@ -92,17 +91,41 @@ absl::StatusOr<Reply> HandlePutHost(const Call& call) {
   return Reply{DescribeHost(record.id, &record)};
 }
 
+size_t CountVms(const store::ClusterState& state, HostId host) {
+  size_t vm_count = 0;
+  VisitAttachedVms(state, [&](const store::VmRecord& vm) { vm_count += vm.host == host; });
+  return vm_count;
+}
+
+// The record keeps its other fields, so that a deletion can be undone. Those of 0.7.0 have none.
+absl::Status SetHostRemoved(const Call& call, HostId id, bool is_removed) {
+  const auto plan = [&](etcd::KeyReader& reader) {
+    const HostRecord* current = reader.Read(store::GetHostKey(id)).hosts.Find(id);
+    if (current == nullptr || current->is_removed == is_removed || current->admin_token.empty()) {
+      return store::Transaction();
+    }
+    HostRecord record = *current;
+    record.generation = operations::GetNextGeneration(current);
+    record.is_removed = is_removed;
+    return store::Transaction{.writes = {EncodeRecord(record)}};
+  };
+  return ApplyKeyChange(call.backend.GetClient().GetStore(), plan).status();
+}
+
 absl::StatusOr<Reply> HandleDeleteHost(const Call& call) {
   HostId id{};
   RETURN_IF_ERROR(call.Parse("id", ParseHostId, id));
-  size_t vm_count = 0;
-  VisitAttachedVms(call.state, [&](const store::VmRecord& vm) { vm_count += vm.host == id; });
-  if (vm_count > 0) {
-    return MakeFailedPrecondition("{} has {}; move or detach them", ToString(id),
-                                  operations::FormatCount(vm_count, "VM"));
+  size_t vm_count = CountVms(call.state, id);
+  // See operations::ReadDeletedHost().
+  if (vm_count == 0) {
+    RETURN_IF_ERROR(SetHostRemoved(call, id, true));
+    ASSIGN_OR_RETURN(const store::ClusterStatePointer state, call.backend.WaitForOwnWrites());
+    vm_count = CountVms(*state, id);
   }
-  RETURN_IF_ERROR(StoreHost(call, {.id = id, .is_removed = true}));
-  return Reply{};
+  if (vm_count == 0) return Reply{};
+  RETURN_IF_ERROR(SetHostRemoved(call, id, false));
+  return MakeFailedPrecondition("{} has {}; move or detach them", ToString(id),
+                                operations::FormatCount(vm_count, "VM"));
 }
 
 }  // namespace

@@ -81,6 +81,9 @@ class OperatorClient {
   // Fails if ListNodes() would omit a member, because etcd is down or has lost its data.
   absl::Status CheckAllShardsAreKnown();
 
+  // The last known record, also of a deleted host. Returns nullopt if operator.toml lists the host.
+  std::optional<store::HostRecord> FindRegisteredHost(const std::string& name);
+
  private:
   explicit OperatorClient(OperatorConfig config)
       : config_(std::move(config)), addresses_(config_.nodes) {}
@@ -88,7 +91,6 @@ class OperatorClient {
   NodeAddresses GetAddresses();
   // Omits the names that are unknown.
   NodeAddresses FindAddresses(std::span<const std::string> names);
-  std::optional<store::HostRecord> FindRegisteredHost(const std::string& name);
   ClusterStatus QueryStatus(bool includes_hosts);
   // If `address` is silent, tries the one that a replacement of the shard has registered.
   absl::StatusOr<nlohmann::json> SendRequest(const std::string& name, const admin::Address& address,

@@ -37,16 +37,7 @@ class Attach {
   absl::StatusOr<bool> Run() {
     RETURN_IF_ERROR(InspectHost());
     ASSIGN_OR_RETURN(key_, SelectSigningKey(client_, {vm_.attachment.host}));
-    absl::Status status = ClaimRecord();
-    if (absl::IsNotFound(status)) {
-      RETURN_IF_ERROR(IndexVmRecords(client_.GetStore()));
-      status = ClaimRecord();
-    }
-    if (absl::IsDeadlineExceeded(status)) {
-      return MakeError(status.code(), "an attach needs etcd, to reserve the address: {}",
-                       std::string(status.message()));
-    }
-    RETURN_IF_ERROR(status);
+    RETURN_IF_ERROR(ClaimRecord());
     RETURN_IF_ERROR(is_new_ ? InstallFirstAttachment() : ReplaceAttachment());
     return is_new_;
   }
@@ -105,6 +96,9 @@ class Attach {
         return store::Transaction();
       }
       RETURN_IF_ERROR(CheckAddressIsFree(reader, added_));
+      if (ReadDeletedHost(client_, reader, added_.host) != nullptr) {
+        return MakeFailedPrecondition("{} has just been deleted", ToString(added_.host));
+      }
       if (present_ && present_->IsSuperseded(current)) present_.reset();
       is_new_ = !present_;
       token_ = present_ ? present_->config.attachment
@@ -114,7 +108,7 @@ class Attach {
       record.is_retained = current != nullptr && current->is_retained;
       return PlanRecordAndReservation(reader, record);
     };
-    ASSIGN_OR_RETURN(const auto state, ApplyKeyChange(client_.GetStore(), plan));
+    ASSIGN_OR_RETURN(const auto state, ApplyAddressClaim(client_, plan));
     record_ = *FindVmRecord(state->vms, added_.id);
     return absl::OkStatus();
   }

@@ -2,7 +2,9 @@
 
 #include "absl/time/clock.h"
 #include "base/status.h"
+#include "operations/generation.h"
 #include "operations/vm_reservations.h"
+#include "store/keys.h"
 
 namespace shardnat::operations {
 
@@ -15,6 +17,13 @@ store::VmRecord MakeVmRecord(const tunnel::AttachmentToken& token) {
           .host_endpoint = keys.host_endpoint,
           .move_counter = token.move_counter,
           .key_id = ToNumber(keys.key_id)};
+}
+
+const store::HostRecord* ReadDeletedHost(OperatorClient& client, etcd::KeyReader& reader,
+                                         HostId host) {
+  if (!client.FindRegisteredHost(ToString(host))) return nullptr;
+  const store::HostRecord* record = reader.Read(store::GetHostKey(host)).hosts.Find(host);
+  return record != nullptr && record->is_removed ? record : nullptr;
 }
 
 std::optional<store::VmRecord> VmRecorder::ReadRecord(VmId vm) {
@@ -64,7 +73,16 @@ std::optional<store::VmRecord> VmRecorder::UpdateRecord(VmId vm, const RecordUpd
     std::optional<store::VmRecord> record = update(ReadVmRecord(reader, vm));
     if (!record) return store::Transaction();
     record->write_time_us = write_time_us;
-    return PlanRecordAndReservation(reader, *record);
+    store::Transaction transaction = PlanRecordAndReservation(reader, *record);
+    if (record->is_detached || transaction.writes.empty()) return transaction;
+    // A move is recorded last, when the VM is on its new host already.
+    if (const store::HostRecord* deleted = ReadDeletedHost(client_, reader, record->host)) {
+      store::HostRecord host = *deleted;
+      host.generation = GetNextGeneration(deleted);
+      host.is_removed = false;
+      transaction.writes.push_back(EncodeRecord(host));
+    }
+    return transaction;
   };
   const auto state = ApplyKeyChange(client_.GetStore(), plan, timeout_);
   error_ = state.status();

@@ -3,6 +3,7 @@
 #include <functional>
 #include <optional>
 
+#include "etcd/key_transaction.h"
 #include "operations/operator_client.h"
 #include "tunnel/attachment_token.h"
 
@@ -10,6 +11,11 @@ namespace shardnat::operations {
 
 // The record of `token`, without a write time.
 store::VmRecord MakeVmRecord(const tunnel::AttachmentToken& token);
+
+// Returns null unless `host` has registered through the API, and has been deleted. A deletion looks
+// for VMs after its write, so it sees every record whose transaction has found no deleted host.
+const store::HostRecord* ReadDeletedHost(OperatorClient& client, etcd::KeyReader& reader,
+                                         HostId host);
 
 // Reads and writes the VMs' records in etcd for one command. A VM works without its record, so a
 // failure does not end the command: it is kept for GetError(), and later calls do nothing.

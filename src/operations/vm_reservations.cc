@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <mutex>
 
+#include "absl/time/clock.h"
 #include "base/status.h"
 
 namespace shardnat::operations {
@@ -65,10 +66,65 @@ absl::Status CheckAddressIsFree(etcd::KeyReader& reader, const VmRecord& added) 
   }
   for (const VmId vm : ListOtherReservers(reservations, added)) {
     const VmRecord* record = ReadVmRecord(reader, vm);
-    if (record != nullptr && !record->is_detached)
+    if (record != nullptr && !record->is_detached) {
       RETURN_IF_ERROR(CheckSameIdentity(*record, added));
+      continue;
+    }
+    const VmRecord& entry = *reservations.Find(GetReservationPageId(added))->FindRecord(vm);
+    if (!entry.is_retained || (record != nullptr && record->write_time_us > entry.write_time_us)) {
+      continue;
+    }
+    return MakeFailedPrecondition(
+        "`vm sign` has given the address {0} of tenant {1} to VM {2}; if no host's [[vms]] has "
+        "that VM, run `shardnat vm detach {2} --force`",
+        ToString(added.inside_address), ToNumber(added.tenant), ToNumber(vm));
   }
   return absl::OkStatus();
+}
+
+absl::StatusOr<store::ClusterStatePointer> ApplyAddressClaim(OperatorClient& client,
+                                                             const etcd::KeyPlanner& planner) {
+  etcd::Client& store = client.GetStore();
+  const auto attempt_claim = [&]() -> absl::StatusOr<store::ClusterStatePointer> {
+    // A process with a watch has asked the shards once, and the watch notices any later loss.
+    ASSIGN_OR_RETURN(
+        const store::ClusterStatePointer known,
+        store.IsWatching() ? store.WaitForWatch(/*revision=*/0, 0s) : client.ReadCheckedState());
+    const auto plan = [&](etcd::KeyReader& reader) -> absl::StatusOr<store::Transaction> {
+      const store::Revision revision =
+          reader.Read(GetReservationPageKey(store::kIndexMarkerPageId)).revision;
+      absl::StatusOr<store::Transaction> transaction = planner(reader);
+      if (revision >= known->revision && known->repairs.empty()) return transaction;
+      return absl::UnavailableError("etcd has lost data that the shards have yet to write back");
+    };
+    return ApplyKeyChange(store, plan);
+  };
+  absl::StatusOr<store::ClusterStatePointer> state = attempt_claim();
+  if (absl::IsNotFound(state.status())) {
+    RETURN_IF_ERROR(IndexVmRecords(store));
+    state = attempt_claim();
+  }
+  if (!absl::IsDeadlineExceeded(state.status())) return state;
+  return MakeError(state.status().code(), "an attach needs etcd, to reserve the address: {}",
+                   std::string(state.status().message()));
+}
+
+absl::Status ReserveSignedAddress(OperatorClient& client, VmRecord record) {
+  record.write_time_us = absl::ToUnixMicros(absl::Now());
+  const auto plan = [&](etcd::KeyReader& reader) -> absl::StatusOr<store::Transaction> {
+    const VmRecord* current = ReadVmRecord(reader, record.id);
+    if (current != nullptr && !current->is_detached) {
+      RETURN_IF_ERROR(CheckSameIdentity(*current, record));
+      return store::Transaction();
+    }
+    RETURN_IF_ERROR(CheckAddressIsFree(reader, record));
+    VmRecord entry = record;
+    if (current != nullptr)
+      entry.write_time_us = std::max(entry.write_time_us, current->write_time_us);
+    return PlanSignedReservation(
+        reader.Read(GetReservationPageKey(GetReservationPageId(entry))).reservations, entry);
+  };
+  return ApplyAddressClaim(client, plan).status();
 }
 
 absl::Status IndexVmRecords(etcd::Client& store) {

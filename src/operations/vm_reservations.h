@@ -4,6 +4,7 @@
 // records.
 
 #include "etcd/key_transaction.h"
+#include "operations/operator_client.h"
 
 namespace shardnat::operations {
 
@@ -18,8 +19,16 @@ store::Transaction PlanRecordAndReservation(etcd::KeyReader& reader, const store
 absl::Status CheckSameIdentity(const store::VmRecord& existing, const store::VmRecord& added);
 absl::Status MakeConflictError(const store::VmRecord& existing);
 
-// Fails as CheckSameIdentity() for any attached VM, or with kNotFound before IndexVmRecords().
+// Fails as CheckSameIdentity() for any attached or signed VM, or with kNotFound before
+// IndexVmRecords().
 absl::Status CheckAddressIsFree(etcd::KeyReader& reader, const store::VmRecord& added);
+
+// Applies `planner`, which calls CheckAddressIsFree(), unless etcd has lost data.
+absl::StatusOr<store::ClusterStatePointer> ApplyAddressClaim(OperatorClient& client,
+                                                             const etcd::KeyPlanner& planner);
+
+// Keeps other VMs from the address of `record`, whose attachment goes into a host's configuration.
+absl::Status ReserveSignedAddress(OperatorClient& client, store::VmRecord record);
 
 // Adds the reservations that release 0.6.0 did not write. Only its first success in the life of a
 // cluster lists the VMs. Any number of processes may call it at once, and repeat it after a

@@ -133,6 +133,24 @@ Transaction PlanReservations(const ReservationTable& table, std::span<const VmRe
   return transaction;
 }
 
+Transaction PlanSignedReservation(const ReservationTable& table, const VmRecord& record) {
+  const VmPageId id = GetReservationPageId(record);
+  const ReservationPage* stored = table.Find(id);
+  ReservationPage page = stored != nullptr ? *stored : ReservationPage{{id}};
+  Transaction transaction;
+  if (IsReserved(page, record) && page.FindRecord(record.id)->is_retained &&
+      page.FindRecord(record.id)->write_time_us >= record.write_time_us) {
+    return transaction;
+  }
+  PutRecord(page, {.id = record.id,
+                   .write_time_us = record.write_time_us,
+                   .tenant = record.tenant,
+                   .inside_address = record.inside_address,
+                   .is_retained = true});
+  AddCompareAndSwap(transaction, page, page.revision);
+  return transaction;
+}
+
 std::vector<VmId> ListOtherReservers(const ReservationTable& table, const VmRecord& record) {
   std::vector<VmId> vms;
   const ReservationPage* page = table.Find(GetReservationPageId(record));

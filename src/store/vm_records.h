@@ -68,7 +68,8 @@ using VmTable = RecordTable<VmPage>;
 
 // An index of the VMs by tenant and address. It has an entry for each attached VM, on the page of
 // that address, and a detached entry is a released one. It may have further entries, so only the
-// VM's own record shows that an address is in use.
+// VM's own record shows that an address is in use, unless the entry has `is_retained`: `vm sign`
+// has then issued an attachment that may be in a host's configuration.
 struct ReservationPage : VmPage {};
 using ReservationTable = RecordTable<ReservationPage>;
 
@@ -96,6 +97,9 @@ Transaction PlanVmRecord(const VmTable& table, VmRecord record);
 // Reserves the address of each of `records` for its VM, or releases it if the record is a detach.
 // Writes only the pages that this changes.
 Transaction PlanReservations(const ReservationTable& table, std::span<const VmRecord> records);
+
+// Reserves the address of `record` for a VM that need not have a record.
+Transaction PlanSignedReservation(const ReservationTable& table, const VmRecord& record);
 
 // Returns the other VMs that have reserved the address of `record`.
 std::vector<VmId> ListOtherReservers(const ReservationTable& table, const VmRecord& record);

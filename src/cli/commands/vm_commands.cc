@@ -9,6 +9,7 @@
 #include "cli/table.h"
 #include "operations/signing_key.h"
 #include "operations/vm_attach.h"
+#include "operations/vm_reservations.h"
 
 namespace shardnat::cli {
 namespace {
@@ -120,6 +121,7 @@ absl::Status RunSign(const Context& context, OperatorClient& client, const VmArg
                "Signed with an old key, because a node lacks the newest. Sign again before `key "
                "prune`.\n");
   }
+  RETURN_IF_ERROR(ReserveSignedAddress(client, operations::MakeVmRecord(arguments.attachment)));
   const auto issued =
       operations::IssueAttachment(key, arguments.attachment, endpoint.value_or(Endpoint{}));
   if (!endpoint.ok()) {
