@@ -130,5 +130,5 @@ The runs before probes waited only 12 s, so some of their leftovers still had a 
 
 ## What stays undecidable
 
-A VM that answers nothing equals a paused one. The session stays while its server is silent too, or keeps its socket. After an exact RST, the silence of both for 40 s counts as a close.
+A VM that answers nothing equals a paused one. The session stays while its server is silent too, or keeps its socket. After the VM's own RST, the silence of both for 40 s counts as a close. It [no longer does](bug-silence-confirms-a-reset.md) after an inbound one.
 A socket that vanishes from a connection with nothing outstanding is not probed, for the reason in the table.
