@@ -22,6 +22,19 @@ absl::Status SyncParentDirectory(const std::filesystem::path& path) {
   return CheckSystemCall(fsync(directory.Get()), "cannot sync the directory of {}", path.native());
 }
 
+// Gives `file` the owner of the file at `path` that root replaces, unless any user may have created
+// that. Returns the result of the system call.
+int CopyOwner(const std::filesystem::path& path, const FileDescriptor& file) {
+  struct stat replaced = {};
+  struct stat directory = {};
+  if (geteuid() != 0 || lstat(path.c_str(), &replaced) != 0 || replaced.st_uid == 0 ||
+      stat((path.parent_path() / ".").c_str(), &directory) != 0 ||
+      (directory.st_mode & S_IWOTH) != 0) {
+    return 0;
+  }
+  return fchown(file.Get(), replaced.st_uid, replaced.st_gid);
+}
+
 }  // namespace
 
 absl::StatusOr<FileDescriptor> OpenFile(const std::filesystem::path& path, int flags, mode_t mode) {
@@ -75,6 +88,7 @@ absl::Status WriteFileAtomically(const std::filesystem::path& path, std::string_
   const auto check_result = [&](int result) {
     status = CheckSystemCall(result, "cannot write {}", path.native());
   };
+  if (status.ok()) check_result(CopyOwner(path, file));
   if (status.ok()) check_result(fchmod(file.Get(), mode));
   if (status.ok()) check_result(fsync(file.Get()));
   if (status.ok()) check_result(rename(temporary_path.c_str(), path.c_str()));

@@ -31,6 +31,7 @@ absl::StatusOr<std::string> ReadSecretFile(const std::filesystem::path& path);
 absl::Status WriteAll(const FileDescriptor& file, std::string_view content, std::string_view name);
 
 // Creates or replaces `path`. A reader sees the old or the new content, also after a power loss.
+// A file that root replaces keeps its owner, except in a world-writable directory.
 absl::Status WriteFileAtomically(const std::filesystem::path& path, std::string_view content,
                                  mode_t mode = kPublicFileMode);
 
