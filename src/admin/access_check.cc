@@ -11,7 +11,6 @@
 namespace shardnat::admin {
 namespace {
 
-constexpr Ipv4Prefix kLoopbackPrefix{Ipv4Address::FromOctets(127, 0, 0, 0), 8};
 constexpr std::array<std::string_view, 3> kMonitoringPaths = {"/metrics", "/healthz", "/readyz"};
 
 // Stops a web page from reaching a loopback listener through a DNS name of its own.

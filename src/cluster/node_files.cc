@@ -81,6 +81,7 @@ toml::table MakeNodeTable(const Manifest& manifest, const Machine& machine) {
 
 toml::table MakeOperatorTable(const Manifest& manifest, const toml::array& nodes) {
   return toml::table{{"admin_token_file", manifest.GetAdminTokenPath().native()},
+                     {"host_admin_token_file", manifest.GetAdminTokenPath().native()},
                      {"cluster_key_file", manifest.GetClusterKeyPath().native()},
                      {"etcd", MakeEtcdTable(manifest)},
                      {"nodes", nodes}};

@@ -1,5 +1,6 @@
 #include "operations/operator_config.h"
 
+#include "admin/access_check.h"
 #include "admin/token.h"
 #include "base/ids.h"
 #include "config/etcd_settings.h"
@@ -32,7 +33,6 @@ absl::StatusOr<OperatorConfig> LoadOperatorConfig(const config::Source& source) 
   ASSIGN_OR_RETURN(config::TomlReader reader, config::TomlReader::Load(source));
   OperatorConfig config{.etcd = config::ReadEtcdSettings(reader)};
   ReadToken(reader, "admin_token_file", config.admin_token);
-  config.host_admin_token = config.admin_token;
   ReadToken(reader, "host_admin_token_file", config.host_admin_token);
   reader.Read("admin_ca_file", config.admin_ca_file);
   reader.Read("cluster_key_file", config.cluster_key_file);
@@ -44,8 +44,17 @@ absl::StatusOr<OperatorConfig> LoadOperatorConfig(const config::Source& source) 
     reader.Read(reader.Require(prefix + "admin"), address, admin::ParseAddress);
     if (reader.HasKey(prefix + "token_file"))
       ReadToken(reader, prefix + "token_file", config.node_tokens[name]);
-    if (const auto* endpoint = std::get_if<Endpoint>(&address))
+    if (const auto* endpoint = std::get_if<Endpoint>(&address)) {
       config.tunnel_addresses[name] = endpoint->address;
+      if (ParseHostId(name).ok() && !config.admin_token.empty() &&
+          config.GetCredentials(name).token.empty() &&
+          !admin::kLoopbackPrefix.Contains(endpoint->address)) {
+        reader.CheckStatus(prefix + "token_file",
+                           MakeInvalidArgument("{} needs it or host_admin_token_file, because no "
+                                               "host is sent the token of admin_token_file",
+                                               name));
+      }
+    }
     if (reader.HasKey(prefix + "tunnel_address"))
       reader.Read(prefix + "tunnel_address", config.tunnel_addresses[name], ParseIpv4Address);
     bool uses_tls = true;

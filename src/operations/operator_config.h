@@ -20,7 +20,7 @@ struct OperatorConfig {
   etcd::ClientConfig etcd;
   NodeAddresses nodes;  // A shard or host that is not listed is found through its registration.
   std::string admin_token;
-  std::string host_admin_token;                    // Defaults to `admin_token`.
+  std::string host_admin_token;                    // Hosts are not trusted with `admin_token`.
   std::map<std::string, std::string> node_tokens;  // They take precedence over those two.
   std::map<std::string, Ipv4Address> tunnel_addresses;
   std::filesystem::path admin_ca_file;  // Empty if no node uses TLS.

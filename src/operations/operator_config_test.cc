@@ -1,6 +1,5 @@
 #include "operations/operator_config.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <fstream>
@@ -10,7 +9,6 @@
 namespace shardnat::operations {
 namespace {
 
-// A known issue. A fix may also refuse the file.
 TEST(OperatorConfigTest, HostWithoutATokenFileIsNotSentTheShardsToken) {
   const os::TemporaryDirectory directory;
   const std::string admin_token(32, 'a');
@@ -30,8 +28,11 @@ TEST(OperatorConfigTest, HostWithoutATokenFileIsNotSentTheShardsToken) {
     permissions(directory.GetPath() / name, std::filesystem::perms::owner_read);
   }
   ASSERT_FALSE(is_sent_admin_token("token_file = 'host.token'"));
-  const bool is_disclosed = is_sent_admin_token("");
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_disclosed), "is_disclosed");
+  EXPECT_FALSE(is_sent_admin_token(""));
+  const absl::Status error =
+      LoadOperatorConfig({GetOperatorConfigPath(directory.GetPath())}).status();
+  EXPECT_NE(error.message().find("host-0 needs it or host_admin_token_file"), std::string::npos)
+      << error;
 }
 
 }  // namespace
