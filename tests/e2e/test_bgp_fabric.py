@@ -19,7 +19,8 @@ def route_to_buddy(cluster, public_address):
 
 def apply_example_configuration(cluster, shard):
     config = (REPOSITORY / "deploy/examples/bird-shard.conf").read_text()
-    for example_address, node in (("192.0.2.20", shard), ("192.0.2.1", "border-0")):
+    for example_address, node in (("10.1.0.20", shard), ("10.1.0.1", "border-0")):
+        assert example_address in config  # The underlay of the example shard.toml.
         config = config.replace(example_address, cluster.describe_node(node)["address"])
     directory = cluster.state_directory / "nodes" / shard
     (directory / "bird.conf").write_text(config.replace("log syslog", "log stderr"))
