@@ -11,6 +11,7 @@ namespace {
 using host::AttachmentState;
 
 constexpr Duration kAcceptTimeout = 20s;
+constexpr Duration kHostListingTimeout = 2s;
 constexpr Duration kAttachmentPollInterval = 10ms;
 
 absl::StatusOr<std::vector<AttachedVm>> ParseVms(const absl::StatusOr<nlohmann::json>& reply) {
@@ -83,10 +84,21 @@ absl::StatusOr<std::vector<AttachedVm>> FetchHostVms(OperatorClient& client, Hos
   return ParseVms(client.CallNode(ToString(host), {"/v1/vms"}));
 }
 
+absl::Status CheckAllHostsAreKnown(OperatorClient& client) {
+  const auto state = client.ReadStateWithTenants(kHostListingTimeout);
+  if (!state.ok()) {
+    return MakeError(absl::StatusCode::kUnavailable,
+                     "hosts that have registered with the API may have been omitted: {}",
+                     std::string(state.status().message()));
+  }
+  client.LearnAddresses(**state);
+  return absl::OkStatus();
+}
+
 VmList ListVms(OperatorClient& client, Duration timeout) {
-  VmList list;
+  VmList list{.listing_status = client.ReadState(kHostListingTimeout).status()};
   for (const auto& [host, reply] :
-       client.CallNodes(client.ListNodes("host-"), {.path = "/v1/vms", .timeout = timeout})) {
+       client.CallNodes(client.ListKnownNodes("host-"), {.path = "/v1/vms", .timeout = timeout})) {
     if (const auto vms = ParseVms(reply); vms.ok()) {
       list.vms.insert(list.vms.end(), vms->begin(), vms->end());
     } else {

@@ -25,7 +25,9 @@ struct AttachedVm {
 struct VmList {
   std::vector<AttachedVm> vms;
   std::vector<std::string> unreachable_hosts;
+  absl::Status listing_status;  // An error if etcd has not named the registered hosts.
 
+  bool HaveAllHostsAnswered() const { return listing_status.ok() && unreachable_hosts.empty(); }
   // Returns the VM's attachment that supersedes its others.
   absl::StatusOr<AttachedVm> FindVm(VmId vm) const;
 };
@@ -38,7 +40,10 @@ struct HostAttachments {
 // Whether the end of an attachment also deletes its device, if a host agent has created that.
 enum class DeviceAction : uint8_t { kKeep, kDelete };
 
-// Asks every host.
+// Fails if a later ListNodes() may omit a registered host, because etcd is silent or has lost data.
+absl::Status CheckAllHostsAreKnown(OperatorClient& client);
+
+// Asks every known host.
 VmList ListVms(OperatorClient& client, Duration timeout = admin::Request().timeout);
 absl::StatusOr<std::vector<AttachedVm>> FetchHostVms(OperatorClient& client, HostId host);
 // Returns the `listen` of the running host agent.

@@ -56,9 +56,10 @@ absl::Status RestoreAttachment(OperatorClient& client, VmRecorder& recorder,
   RETURN_IF_ERROR(InstallAttachment(client, {token, vm.device}, kHostTimeout,
                                     is_on_host ? &vm.attachment : nullptr));
   if (transfer) transfer->Finish(recorder, &failed).IgnoreError();  // The move fails in any case.
-  return CommitReplacement(
+  RETURN_IF_ERROR(CommitReplacement(
       client, recorder, token, vm.attachment,
-      may_failed_remain || MayHaveUnsavedRemoval(client, {ToString(failed.host)}));
+      may_failed_remain || MayHaveUnsavedRemoval(client, {ToString(failed.host)})));
+  return UpdateSigningKey(client, recorder, {token, vm.device});
 }
 
 // Supersedes `failed`, the attachment of a failed move from `source`, which a shard may have seen
@@ -237,13 +238,25 @@ absl::Status MoveVm(OperatorClient& client, VmRecorder& recorder, const Attached
   const bool is_retained =
       may_remain_on_source || MayHaveUnsavedRemoval(client, {ToString(old_attachment.host)});
   RETURN_IF_ERROR(CommitReplacement(client, recorder, token, old_attachment, is_retained));
+  RETURN_IF_ERROR(UpdateSigningKey(client, recorder, destination));
   return transfer_status;
+}
+
+absl::Status UpdateSigningKey(OperatorClient& client, VmRecorder& recorder,
+                              const config::VmConfig& vm) {
+  ASSIGN_OR_RETURN(const wire::KeyRing keys, ReadClusterKeys(client.GetConfig()));
+  if (wire::VerifyAttachment({keys.back()}, vm.attachment)) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const wire::Key key, SelectSigningKey(client, {vm.attachment.host}));
+  if (key != keys.back()) return absl::OkStatus();
+  const absl::Status status = RefreshAttachment(client, recorder, keys, {vm}, /*record=*/nullptr);
+  return absl::IsAborted(status) ? absl::OkStatus() : status;
 }
 
 absl::StatusOr<size_t> RefreshAttachments(OperatorClient& client, VmRecorder& recorder) {
   ASSIGN_OR_RETURN(const wire::KeyRing keys, ReadClusterKeys(client.GetConfig()));
   RETURN_IF_ERROR(CheckGatewayKeys(client, keys));
   recorder.CheckForLostData();  // A new record would replace a detach that only the shards have.
+  const absl::Status listing_status = CheckAllHostsAreKnown(client);
   const VmList list = ListVms(client);
   const store::VmTable records = recorder.ReadTable();
   size_t refreshed_count = 0;
@@ -265,6 +278,12 @@ absl::StatusOr<size_t> RefreshAttachments(OperatorClient& client, VmRecorder& re
   }
   if (!list.unreachable_hosts.empty()) {
     errors.insert(fmt::format("no answer from {}", fmt::join(list.unreachable_hosts, ", ")));
+  }
+  if (!listing_status.ok()) {
+    errors.emplace(listing_status.message());
+  } else if (!recorder.GetError().ok()) {
+    errors.insert(
+        fmt::format("not recorded in etcd: {}", std::string(recorder.GetError().message())));
   }
   if (errors.empty()) return refreshed_count;
   return MakeError(absl::StatusCode::kUnavailable,

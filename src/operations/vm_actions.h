@@ -30,6 +30,11 @@ absl::StatusOr<AttachedVm> FindCurrentAttachment(OperatorClient& client, VmId vm
 absl::Status MoveVm(OperatorClient& client, VmRecorder& recorder, const AttachedVm& source,
                     config::VmConfig destination);
 
+// Call it after the installation of `vm`. A `vm refresh` that has run since the selection of the
+// key has not seen this attachment, so it is issued again if a newer key is now usable.
+absl::Status UpdateSigningKey(OperatorClient& client, VmRecorder& recorder,
+                              const config::VmConfig& vm);
+
 // Issues every attachment again with the newest cluster key, updates its record in etcd, and
 // returns the number of attachments. Removes those that are superseded. A host's error fails the
 // call, but only after the other hosts have been refreshed.

@@ -239,14 +239,15 @@ absl::Status HostServer::AttachVm(const config::VmConfig& vm,
     return MakeError(absl::StatusCode::kAborted,
                      "the attachment of VM {} has been replaced or detached", ToNumber(id));
   }
+  const bool is_refresh = replaced && replaced != vm.attachment;
   config::VmChanges changes = changes_;
-  RETURN_IF_ERROR(replaced ? changes.RefreshVm(vm, configured_vms_)
-                           : changes.AttachVm(vm, configured_vms_));
+  RETURN_IF_ERROR(is_refresh ? changes.RefreshVm(vm, configured_vms_)
+                             : changes.AttachVm(vm, configured_vms_));
   const std::vector<config::VmConfig> vms = changes.ApplyTo(configured_vms_);
   RETURN_IF_ERROR(config::ValidateVms(GetConfig().core.id, vms));
   // The save comes first: a shard that has seen the attachment never returns to the previous one.
   absl::Status status = changes.Save(changes_file_);
-  if (status.ok()) status = devices_->ApplyVms(vms, replaced ? std::set<VmId>() : std::set{id});
+  if (status.ok()) status = devices_->ApplyVms(vms, is_refresh ? std::set<VmId>() : std::set{id});
   if (status.ok()) {
     changes_ = changes;
   } else {

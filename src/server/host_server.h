@@ -32,7 +32,7 @@ class HostServer final : public CoreServer<host::HostAgent, config::HostConfig> 
   // Adds a VM, or replaces its attachment or device. Like DetachVm(), it needs `state_directory`,
   // where it saves the change for the next start. After an error, no shard has seen the attachment.
   // With `replaced`, it fails with kAborted unless the VM has that attachment or already the new
-  // one, and needs no device.
+  // one. It then needs no device, unless `replaced` is the new one.
   absl::Status AttachVm(const config::VmConfig& vm,
                         const std::optional<tunnel::AttachmentToken>& replaced);
   // Fails with kNotFound unless the VM has an attachment up to `max_move_counter`. The detach has

@@ -12,6 +12,7 @@
 #include "cli/table.h"
 #include "config/start_checks.h"
 #include "config/timing_rules.h"
+#include "operations/host_attachments.h"
 #include "operations/reload.h"
 #include "os/scheduling.h"
 #include "server/prefix_history.h"
@@ -189,6 +190,7 @@ absl::Status RunReload(const Context& context, const std::vector<std::string>& n
   Table table({"NODE", "RESULT"});
   int failure_count = 0;
   absl::Status listing_status = names.empty() ? client->CheckAllShardsAreKnown() : absl::OkStatus();
+  if (names.empty() && listing_status.ok()) listing_status = CheckAllHostsAreKnown(*client);
   for (const auto& [name, reply] : ReloadNodes(*client, names)) {
     const std::string result = reply.ok() ? "reloaded" : std::string{reply.status().message()};
     nodes.push_back({{"id", name}, {"reloaded", reply.ok()}, {"result", result}});
