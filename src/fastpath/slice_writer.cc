@@ -40,7 +40,7 @@ void SliceWriter::AddAddress(Ipv4Address address) {
   const SliceId previous_id = TableReader(tables_, tables_.shard()).FindSlice(address);
   const bool is_assigned = previous_id != tunnel::kAnySlice;
   if (is_assigned && previous_id >= id_) return;
-  // A full bucket would need addresses of 17 different /19 prefixes whose keyed hashes collide.
+  // A full bucket would need addresses of 17 different /16 prefixes whose keyed hashes collide.
   const bool is_added = TryReplaceSlot(address, 0, AddressBucket::MakeSlot(address, id_));
   SHARDNAT_CHECK(is_added);
   if (is_assigned) TryReplaceSlot(address, AddressBucket::MakeSlot(address, previous_id), 0);

@@ -51,7 +51,8 @@ struct alignas(32) SliceEntry {
 
 // Maps public addresses to the slices of this shard, each of which can have any set of them.
 struct alignas(kCacheLineSize) AddressBucket {
-  static constexpr uint32_t kCount = 1 << 13;
+  // One shard can have all of a cluster's addresses. A bucket then has two on average.
+  static constexpr uint32_t kCount = 1 << 16;
 
   // Consecutive addresses have consecutive buckets.
   static uint32_t GetIndex(const nat::IndexSettings& settings, Ipv4Address address) {

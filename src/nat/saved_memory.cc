@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/check.h"
+#include "base/concatenate.h"
 
 namespace shardnat::nat {
 
@@ -27,14 +28,17 @@ std::optional<BlockLabel> Block::ReadLabel() const {
 void SavedBytes::Store(Bytes bytes) {
   SHARDNAT_CHECK(bytes.size() <= kMaxSize);
   const uint64_t index = ~state_.Load().value_or(0) & 1;
-  std::ranges::copy(bytes, copies_[index].begin());
+  const size_t head_size = std::min(bytes.size(), kHeadSize);
+  std::ranges::copy(bytes.first(head_size), heads_[index].begin());
+  std::ranges::copy(bytes.subspan(head_size), tails_[index].begin());
   state_.Store(uint64_t{ComputeChecksum(bytes)} << 16 | bytes.size() << 1 | index);
 }
 
-std::optional<Bytes> SavedBytes::Load() const {
+std::optional<std::vector<uint8_t>> SavedBytes::Load() const {
   const std::optional<uint64_t> state = state_.Load();
   if (!state) return std::nullopt;
-  const Bytes bytes = Bytes(copies_[*state & 1]).first(std::min((*state & 0xffff) >> 1, kMaxSize));
+  std::vector<uint8_t> bytes = ConcatenateBytes(heads_[*state & 1], tails_[*state & 1]);
+  bytes.resize(std::min((*state & 0xffff) >> 1, kMaxSize));
   return ComputeChecksum(bytes) == *state >> 16 ? std::optional(bytes) : std::nullopt;
 }
 

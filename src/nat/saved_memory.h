@@ -107,15 +107,19 @@ struct TableHeader {
 // A short byte string that is replaced in one step.
 class SavedBytes {
  public:
-  static constexpr size_t kMaxSize = 1024;
+  static constexpr size_t kMaxSize = 2000;
 
   void Store(Bytes bytes);
   // Returns nullopt if it is damaged or has never been stored.
-  std::optional<Bytes> Load() const;
+  std::optional<std::vector<uint8_t>> Load() const;
 
  private:
+  // A copy has two parts, because the tables of release 0.7.0 have only the first.
+  static constexpr size_t kHeadSize = 1024;
+
   CheckedWord state_;  // The checksum, the size and the index of the current copy.
-  std::array<std::array<uint8_t, kMaxSize>, 2> copies_;
+  std::array<std::array<uint8_t, kHeadSize>, 2> heads_;
+  std::array<std::array<uint8_t, kMaxSize - kHeadSize>, 2> tails_;
 };
 
 struct SliceHeader {

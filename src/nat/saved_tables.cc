@@ -91,7 +91,7 @@ absl::StatusOr<std::vector<SavedSlice>> SavedBlocks::ReadSlices(
   for (const auto& [label, block] : blocks_) {
     if (label.kind != BlockKind::kSlice) continue;
     const auto& header = block->GetBody<SliceHeader>();
-    const std::optional<Bytes> replica = header.replica.Load();
+    const std::optional<std::vector<uint8_t>> replica = header.replica.Load();
     if (!replica)
       return MakeError(kDamaged, "the record of slice {} has a wrong checksum", label.owner);
     if (replica->empty()) continue;

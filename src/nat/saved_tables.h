@@ -23,7 +23,7 @@ struct SavedTable {
 
 struct SavedSlice {
   SliceId id{};
-  Bytes replica;
+  std::vector<uint8_t> replica;
   std::optional<SavedTable> table;
   Time lease_end_time;
 };

@@ -46,7 +46,7 @@ TableIdentity DecodeIdentity(const proto::SavedIdentity& message) {
 
 absl::StatusOr<proto::SavedIdentity> ReadIdentity(const nat::SavedBlocks& pool) {
   for (const nat::Block* block : pool.FindBlocks(nat::BlockKind::kShard, 0)) {
-    const std::optional<Bytes> bytes = block->GetBody<nat::SavedBytes>().Load();
+    const auto bytes = block->GetBody<nat::SavedBytes>().Load();
     proto::SavedIdentity message;
     if (bytes && message.ParseFromArray(bytes->data(), bytes->size())) return message;
   }

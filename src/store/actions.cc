@@ -147,6 +147,15 @@ absl::StatusOr<SliceVersion> GetInitialVersion(const ClusterState& state, Ipv4Pr
   return version;
 }
 
+uint64_t CountAddresses(const ClusterState& state) {
+  uint64_t count = 0;
+  for (const AddressBlock& block : GetAddressBlocks(state)) count += block.prefix.GetAddressCount();
+  for (const auto& [id, slice] : state.slices) {
+    if (!slice.removed && !slice.IsGroup()) count += slice.prefix.GetAddressCount();
+  }
+  return count;
+}
+
 // Returns the highest epoch of a lost slice in `prefix` that any shard has registered, or 0.
 Epoch GetLostEpoch(const ClusterState& state, Ipv4Prefix prefix) {
   Epoch lost_epoch = 0;
@@ -233,6 +242,11 @@ absl::StatusOr<std::vector<SliceRecord>> MakeSliceRecords(const ClusterState& st
                                                           Ipv4Prefix prefix, uint32_t count,
                                                           const SeenSlices& seen_slices) {
   ASSIGN_OR_RETURN(SliceVersion version, GetInitialVersion(state, prefix));
+  if (const uint64_t total = CountAddresses(state) + prefix.GetAddressCount();
+      total > kMaxClusterAddressCount) {
+    return MakeFailedPrecondition("with {} the cluster would have {} addresses; the limit is {}",
+                                  ToString(prefix), total, kMaxClusterAddressCount);
+  }
   Epoch lost_epoch = GetLostEpoch(state, prefix);
   if (LacksSeenSlice(state, prefix, seen_slices)) lost_epoch = std::max(lost_epoch, version.epoch);
   // The store has then lost the prefix's last slices, whose flows may be live.

@@ -27,9 +27,13 @@ absl::StatusOr<Transaction> PlanResumption(const ClusterState& state,
 // Slices that some node has seen in a placement map.
 using SeenSlices = std::set<std::pair<Ipv4Prefix, SliceId>>;
 
+// Shared, dedicated and native ones together. After failures, one shard may have to hold them all.
+inline constexpr uint64_t kMaxClusterAddressCount = 1 << 17;
+
 // Cuts `prefix` into the records of `count` new slices with the next free ids, without owners.
-// `count` is a power of two. Fails if an address is in use. The slices inherit lost flows if the
-// store lacks a slice of `prefix` which `seen_slices` or a shard's disk has.
+// `count` is a power of two. Fails if an address is in use, or beyond kMaxClusterAddressCount. The
+// slices inherit lost flows if the store lacks a slice of `prefix` which `seen_slices` or a shard's
+// disk has.
 absl::StatusOr<std::vector<SliceRecord>> MakeSliceRecords(const ClusterState& state,
                                                           Ipv4Prefix prefix, uint32_t count,
                                                           const SeenSlices& seen_slices);

@@ -69,6 +69,15 @@ TEST_F(AddressActionsTest, GroupCountDoesNotGrowWithTheAdditions) {
   EXPECT_THAT(GetNativeSlices(state(), ShardId{0}), SizeIs(4));
 }
 
+TEST_F(AddressActionsTest, RefusesMoreAddressesThanOneShardCanHold) {
+  for (int index = 0; index < 7; ++index) {
+    AddAddresses(fmt::format("198.{}.0.0/18", 20 + index),
+                 index < 3 ? SliceKind::kSharedGroup : SliceKind::kDedicatedGroup);
+  }
+  EXPECT_THAT(PlanAddition("198.30.0.0/18").status().ToString(), HasSubstr("the limit is 131072"));
+  EXPECT_TRUE(PlanAddition("198.30.0.0/19").ok());
+}
+
 TEST_F(AddressActionsTest, LargestAdditionFitsATransactionAndItsGroups) {
   const Transaction transaction = *PlanAddition("198.19.0.0/18");
   EXPECT_LE(std::max(transaction.conditions.size(), transaction.writes.size()), 100);
