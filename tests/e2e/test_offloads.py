@@ -12,6 +12,7 @@ import pytest
 
 from harness.cluster import SERVER_ADDRESS, run_command
 from harness.raw_packets import build_ip_packet, compute_internet_checksum
+from harness.taps import attach_guest, run_script
 from harness.waiting import wait_until
 
 PORT = 4789
@@ -40,8 +41,7 @@ def open_tap(cluster, cleanup, namespace, name):
 
 def attach_tap(cluster):
     cluster.run_in("host-0", "ip", "link", "set", "tap7", "up")
-    cluster.run("vm", "attach", 7, "--tenant=1", f"--address={GUEST_ADDRESS}", "--host=host-0",
-                "--tap=tap7")
+    attach_guest(cluster, 7)
 
 
 def join_taps(cleanup, first, second):
@@ -81,11 +81,6 @@ def guest(cluster, cleanup, request):
     if start_copying:
         start_copying()
     return "guest"
-
-
-def run_script(cluster, namespace, script):
-    with cluster.enter_namespace(namespace):
-        run_command("sh", "-ec", script)
 
 
 def create_server(cluster):
