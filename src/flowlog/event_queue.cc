@@ -36,6 +36,12 @@ bool EventQueue::TryPush(bool is_owner, auto encode) {
 
 void EventQueue::ReportFlowEvent(Time now, const nat::FlowEvent& event) {
   const auto encode_event = [&](MutableBytes record) {
+    if (event.stamp) {
+      const WallTime time = FromUnixMilliseconds(event.stamp->unix_milliseconds);
+      const auto age =
+          std::chrono::floor<WallTime::duration>(nat::kTickDuration) * event.stamp->age;
+      return EncodeBinding(time, time - age, event, record);
+    }
     EncodeBinding(clock_.ToWallTime(now), clock_.ToWallTime(now - event.age), event, record);
   };
   if (TryPush(event.is_owner, encode_event)) return;

@@ -20,6 +20,9 @@ class EventQueue final : public nat::FlowEventSink {
   EventQueue(size_t capacity, size_t record_size, const ClockConverter& clock);
 
   // For the producer.
+  int64_t ToUnixMilliseconds(Time time) const override {
+    return flowlog::ToUnixMilliseconds(clock_.ToWallTime(time));
+  }
   void ReportFlowEvent(Time now, const nat::FlowEvent& event) override;
   void ReportCoverage(Time now, const nat::Coverage& coverage) override;
 

@@ -72,10 +72,9 @@ absl::StatusOr<Attribution> FlowLog::FindAttribution(Endpoint public_endpoint, W
   return flowlog::FindAttribution(settings_.directory, public_endpoint, period, lease);
 }
 
-absl::StatusOr<HistoryScan> FlowLog::ScanHistory(const HistoryFilter& filter,
-                                                 const HistoryCursor& cursor, size_t limit) const {
+absl::StatusOr<HistoryScan> FlowLog::ScanHistory(const HistoryRequest& request) const {
   if (settings_.directory.empty()) return MakeFailedPrecondition("flow_log.directory is not set");
-  return flowlog::ScanHistory(settings_.directory, filter, cursor, limit);
+  return flowlog::ScanHistory(settings_.directory, request, block_ranges_);
 }
 
 void FlowLog::RunThread(const std::stop_token& stop_token) {
@@ -119,7 +118,9 @@ size_t FlowLog::PrepareEntries(MutableBytes entries) {
     ++binding_count;
     if (const bool is_owner = entries[0] != 0; ipfix_socket_ && is_owner) {
       const auto binding = std::get<BindingRecord>(DecodeRecord(record).value());
-      if (binding.kind != EventKind::kActive) exported_records_.push_back(binding);
+      if (binding.kind == EventKind::kCreated || IsPortRelease(binding.kind)) {
+        exported_records_.push_back(binding);
+      }
     }
   }
   return binding_count;

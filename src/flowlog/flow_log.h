@@ -49,8 +49,7 @@ class FlowLog {
   absl::StatusOr<Attribution> FindAttribution(Endpoint public_endpoint, WallTimeRange period,
                                               Duration lease) const;
   // Likewise.
-  absl::StatusOr<HistoryScan> ScanHistory(const HistoryFilter& filter, const HistoryCursor& cursor,
-                                          size_t limit) const;
+  absl::StatusOr<HistoryScan> ScanHistory(const HistoryRequest& request) const;
 
   // With the default settings, a buddy's nat::Coverage::confirmed_time is about 0.1 s old.
   static constexpr Duration kMaxLogDelay = nat::kCoverageReportInterval + 1500ms;
@@ -76,6 +75,7 @@ class FlowLog {
   std::atomic<uint64_t> exported_count_ = 0;
   std::atomic<uint64_t> dropped_message_count_ = 0;
   std::atomic<Time> drain_time_ = Time::max();  // When `thread_` last began to read the queues.
+  mutable BlockRangeCache block_ranges_;
   mutable std::mutex mutex_;
   absl::Status disk_status_;  // Only `thread_` writes it, with `mutex_` held.
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "flowlog/block_range_cache.h"
 #include "flowlog/record.h"
 
 namespace shardnat::flowlog {
@@ -31,28 +32,39 @@ struct HistoryCursor {
   bool operator==(const HistoryCursor&) const = default;
 };
 
+struct HistoryRequest {
+  HistoryFilter filter;
+  HistoryCursor cursor;
+  size_t limit = 0;
+  // Adds the deletions of the 2 s before and after the page. See HistoryScan::needs_margin.
+  bool has_margin = false;
+};
+
 struct HistoryScan {
   std::vector<BindingRecord> deletions;
-  // `deletions` is complete before this time. The maximum if the log has no later record.
+  // `deletions` is complete before this time, and at it before `complete_end_endpoint`. The maximum
+  // if the log has no later record.
   WallTime complete_end = WallTime::max();
+  Endpoint complete_end_endpoint;
   WallTime last_match_time;
   // Deletions that may match, but lack the remote address.
   uint64_t undecided_count = 0;
+  // One of `deletions` has no stamp, so its duplicate in another log has another time.
+  bool needs_margin = false;
 };
 
-// Returns about `limit` deletions after `cursor`, with those around it that MergeScans() needs.
-// Reads a bounded number of segments.
+// Returns the first `request.limit` deletions from the cursor on. Reads a bounded number of
+// segments.
 absl::StatusOr<HistoryScan> ScanHistory(const std::filesystem::path& directory,
-                                        const HistoryFilter& filter, const HistoryCursor& cursor,
-                                        size_t limit);
+                                        const HistoryRequest& request, BlockRangeCache& cache);
 
 struct HistoryPage {
   std::vector<BindingRecord> sessions;  // May be empty before the last page.
   std::optional<HistoryCursor> next_cursor;
 };
 
-// Lists each session once, although both replicas have logged it, at slightly different times.
-HistoryPage MergeScans(std::span<const HistoryScan> scans, const HistoryFilter& filter,
-                       const HistoryCursor& cursor, size_t limit);
+// Lists each session once, although several replicas have logged it. If a scan needs a margin,
+// `request` must have one.
+HistoryPage MergeScans(std::span<const HistoryScan> scans, const HistoryRequest& request);
 
 }  // namespace shardnat::flowlog

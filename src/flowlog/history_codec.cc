@@ -11,6 +11,11 @@ constexpr std::array kAddressFields = {std::pair("inside_address", &HistoryFilte
                                        std::pair("remote_address", &HistoryFilter::remote_address),
                                        std::pair("public_address", &HistoryFilter::public_address)};
 
+using EndpointNumbers = std::pair<uint32_t, uint16_t>;
+
+EndpointNumbers ToNumbers(Endpoint endpoint) { return {endpoint.address.value, endpoint.port}; }
+Endpoint ToEndpoint(EndpointNumbers numbers) { return {{numbers.first}, numbers.second}; }
+
 }  // namespace
 
 nlohmann::json ToJson(const HistoryRequest& request) {
@@ -18,7 +23,9 @@ nlohmann::json ToJson(const HistoryRequest& request) {
   nlohmann::json json = {{"latest_start_time", ToUnixMilliseconds(filter.latest_start_time)},
                          {"end_time", ToUnixMilliseconds(request.cursor.end_time)},
                          {"last_match_time", ToUnixMilliseconds(request.cursor.last_match_time)},
-                         {"limit", request.limit}};
+                         {"public_endpoint", ToNumbers(request.cursor.public_endpoint)},
+                         {"limit", request.limit},
+                         {"has_margin", request.has_margin}};
   if (filter.tenant) json["tenant"] = *filter.tenant;
   for (const auto& [name, field] : kAddressFields) {
     if (const std::optional<Ipv4Address>& address = filter.*field) json[name] = address->value;
@@ -29,10 +36,10 @@ nlohmann::json ToJson(const HistoryRequest& request) {
 HistoryRequest ParseHistoryRequest(const nlohmann::json& json) {
   HistoryRequest request = {
       {.latest_start_time = FromUnixMilliseconds(json.at("latest_start_time"))},
-      {FromUnixMilliseconds(json.at("end_time")),
-       {},
+      {FromUnixMilliseconds(json.at("end_time")), ToEndpoint(json.at("public_endpoint")),
        FromUnixMilliseconds(json.at("last_match_time"))},
-      json.at("limit")};
+      json.at("limit"),
+      json.at("has_margin")};
   if (json.contains("tenant")) request.filter.tenant = json["tenant"].get<TenantId>();
   for (const auto& [name, field] : kAddressFields) {
     if (json.contains(name)) request.filter.*field = Ipv4Address{json[name].get<uint32_t>()};
@@ -49,15 +56,20 @@ nlohmann::json ToJson(const HistoryScan& scan) {
   }
   return {{"deletions", absl::Base64Escape(records)},
           {"complete_end", ToUnixMilliseconds(scan.complete_end)},
+          {"complete_end_endpoint", ToNumbers(scan.complete_end_endpoint)},
+          {"needs_margin", scan.needs_margin},
           {"last_match_time", ToUnixMilliseconds(scan.last_match_time)},
           {"undecided_count", scan.undecided_count}};
 }
 
 absl::StatusOr<HistoryScan> ParseHistoryScan(const nlohmann::json& json) try {
+  // A shard of release 0.7.0 sends neither `complete_end_endpoint` nor `needs_margin`.
   HistoryScan scan = {{},
                       FromUnixMilliseconds(json.at("complete_end")),
+                      ToEndpoint(json.value("complete_end_endpoint", EndpointNumbers())),
                       FromUnixMilliseconds(json.at("last_match_time")),
-                      json.at("undecided_count")};
+                      json.at("undecided_count"),
+                      json.value("needs_margin", true)};
   std::string records;
   if (!absl::Base64Unescape(json.at("deletions").get_ref<const std::string&>(), &records)) {
     return absl::InternalError("the deletions are not base64");

@@ -8,12 +8,6 @@
 
 namespace shardnat::flowlog {
 
-struct HistoryRequest {
-  HistoryFilter filter;
-  HistoryCursor cursor;  // Without its public endpoint.
-  size_t limit = 0;
-};
-
 nlohmann::json ToJson(const HistoryRequest& request);
 // May let nlohmann::json exceptions escape.
 HistoryRequest ParseHistoryRequest(const nlohmann::json& json);

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/random.h"
+#include "flowlog/history_codec.h"
 #include "flowlog/log_directory.h"
 #include "flowlog/record_codec.h"
 #include "os/testing/temporary_directory.h"
@@ -16,7 +17,7 @@ class HistoryTest : public testing::Test {
  protected:
   void WriteLog(size_t shard, std::vector<BindingRecord> records, size_t records_per_segment,
                 bool log_destinations = true) {
-    std::ranges::sort(records, {}, &BindingRecord::time);
+    std::ranges::stable_sort(records, {}, &BindingRecord::time);
     LogDirectory log = LogDirectory::Open({.directory = directories_[shard].GetPath(),
                                            .log_destinations = log_destinations})
                            .value();
@@ -32,15 +33,23 @@ class HistoryTest : public testing::Test {
     }
   }
 
+  std::vector<HistoryScan> ScanLogs(const HistoryRequest& request) {
+    std::vector<HistoryScan> scans;
+    scans.reserve(directories_.size());
+    for (const os::TemporaryDirectory& directory : directories_) {
+      const auto scan =
+          ScanHistory(directory.GetPath(), ParseHistoryRequest(ToJson(request)), cache_);
+      scans.push_back(ParseHistoryScan(ToJson(scan.value())).value());
+    }
+    return scans;
+  }
+
   std::vector<BindingRecord> ListHistory(const HistoryFilter& filter, WallTime from, size_t limit) {
     std::vector<BindingRecord> sessions;
     for (std::optional<HistoryCursor> cursor = HistoryCursor{from}; cursor;) {
-      std::vector<HistoryScan> scans;
-      scans.reserve(directories_.size());
-      for (const os::TemporaryDirectory& directory : directories_) {
-        scans.push_back(ScanHistory(directory.GetPath(), filter, *cursor, limit).value());
-      }
-      const HistoryPage page = MergeScans(scans, filter, *cursor, limit);
+      HistoryRequest request{filter, *cursor, limit};
+      request.has_margin = std::ranges::any_of(ScanLogs(request), &HistoryScan::needs_margin);
+      const HistoryPage page = MergeScans(ScanLogs(request), request);
       EXPECT_LE(page.sessions.size(), limit);
       sessions.insert(sessions.end(), page.sessions.begin(), page.sessions.end());
       if (page.next_cursor == cursor) return ADD_FAILURE() << "no progress", sessions;
@@ -65,6 +74,7 @@ class HistoryTest : public testing::Test {
   }
 
   std::array<os::TemporaryDirectory, 3> directories_;
+  BlockRangeCache cache_;
 };
 
 TEST_F(HistoryTest, EveryPageSizeListsEachMatchingSessionOnce) {
@@ -98,6 +108,60 @@ TEST_F(HistoryTest, EveryPageSizeListsEachMatchingSessionOnce) {
   }
 }
 
+TEST_F(HistoryTest, ListsEachQuickSessionOfOneTupleOnce) {
+  // The logs are of releases with and without stamps.
+  for (const auto& [first_has_stamp, second_has_stamp] :
+       {std::pair(true, true), std::pair(true, false), std::pair(false, false)}) {
+    std::array<std::vector<BindingRecord>, 2> logs;
+    for (int index = 0; index < 6; ++index) {
+      const WallTime start_time = kHistoryStart + index * 1200ms;
+      BindingRecord record = MakeDeletion(1, start_time, start_time + 1100ms);
+      record.has_stamp = first_has_stamp;
+      logs[0].push_back(record);
+      record.has_stamp = second_has_stamp;
+      if (!second_has_stamp) record.time += first_has_stamp ? -30ms : 30ms;
+      logs[1].push_back(record);
+    }
+    for (const size_t shard : {0, 1}) {
+      std::filesystem::remove_all(directories_[shard].GetPath());
+      WriteLog(shard, logs[shard], 4);
+    }
+    for (const size_t limit : {1, 100}) EXPECT_TRUE(ListHistory({}, {}, limit) == logs[0]);
+  }
+}
+
+TEST_F(HistoryTest, PageAmongSimultaneousEndsTransfersAboutItsOwnSize) {
+  constexpr size_t kLimit = 500;
+  std::vector<BindingRecord> records;
+  for (uint32_t number = 0; number < 10'000; ++number) {
+    records.push_back(MakeDeletion(2 * number, kHistoryStart, kHistoryStart + number / 3000 * 1ms));
+    records.back().has_stamp = true;
+  }
+  for (const size_t shard : {0, 1}) WriteLog(shard, records, 9000);
+  const BindingRecord& middle = records[5000];
+  for (const HistoryScan& scan : ScanLogs({{}, {middle.time, middle.public_endpoint}, kLimit})) {
+    EXPECT_LE(scan.deletions.size(), kLimit + 1);
+    EXPECT_FALSE(scan.needs_margin);
+  }
+  EXPECT_TRUE(ListHistory({}, {}, kLimit) == records);
+}
+
+TEST_F(HistoryTest, FindsAnEndThatWasCommittedLate) {
+  std::vector<BindingRecord> records;
+  for (uint32_t number = 0; number < 8; ++number) {
+    records.push_back(MakeDeletion(number, kHistoryStart, kHistoryStart + number * 1min));
+    records.back().has_stamp = true;
+  }
+  records[1].kind = EventKind::kEnded;
+  BindingRecord release = records[1];
+  release.kind = EventKind::kReleased;
+  release.time += 20min;
+  WriteLog(0, {records[0], records[2], records[3], records[4], records[5], records[6]}, 1);
+  WriteLog(0, {records[1], records[7], release}, 1);
+  for (const size_t limit : {1, 100}) EXPECT_TRUE(ListHistory({}, {}, limit) == records);
+  EXPECT_EQ(ListHistory({}, records[2].time, 1).size(), 6);
+}
+
 TEST_F(HistoryTest, SearchFollowsALongSessionAndThenStops) {
   const BindingRecord deletion = MakeDeletion(1, kHistoryStart, kHistoryStart + 5h + 1min);
   std::vector<BindingRecord> records = {deletion};
@@ -118,7 +182,7 @@ TEST_F(HistoryTest, SearchFollowsALongSessionAndThenStops) {
 TEST_F(HistoryTest, SearchByDestinationCountsTheRecordsWithoutOne) {
   WriteLog(0, {MakeDeletion(1, kHistoryStart, kHistoryStart)}, 1, /*log_destinations=*/false);
   const auto scan =
-      ScanHistory(directories_[0].GetPath(), {.remote_address = Ipv4Address{2}}, {}, 1);
+      ScanHistory(directories_[0].GetPath(), {{.remote_address = Ipv4Address{2}}, {}, 1}, cache_);
   EXPECT_EQ(scan.value().undecided_count, 1);
 }
 

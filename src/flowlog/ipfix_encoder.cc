@@ -31,8 +31,7 @@ enum class Element : uint16_t {
 // Calls `visit(element, value)` for each field. This defines both the template and the data.
 void VisitFields(const BindingRecord& record, bool has_destination, auto visit) {
   visit(Element::kObservationTimeMilliseconds, ToUnixMilliseconds(record.time));
-  visit(Element::kNatEvent,
-        record.kind == EventKind::kDeleted ? kNat44SessionDelete : kNat44SessionCreate);
+  visit(Element::kNatEvent, IsPortRelease(record.kind) ? kNat44SessionDelete : kNat44SessionCreate);
   visit(Element::kIngressVrfId, record.flow.tenant);
   visit(Element::kProtocolIdentifier, record.flow.protocol);
   visit(Element::kSourceIpv4Address, record.flow.inside.address.value);

@@ -23,8 +23,10 @@ struct BindingRecord {
   Endpoint public_endpoint;
   packet::FlowKey flow;  // `remote` is 0.0.0.0:0 unless destinations are logged.
   VmId vm{};
-  nat::EndReason end_reason = nat::EndReason::kUnknown;  // Only of kDeleted.
+  nat::EndReason end_reason = nat::EndReason::kUnknown;  // Only of kDeleted and kEnded.
+  bool has_stamp = false;  // The times are those of a nat::EndStamp, and equal in all logs.
 
+  bool HasStamp() const { return has_stamp; }
   bool operator==(const BindingRecord&) const = default;
 };
 

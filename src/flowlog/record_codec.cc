@@ -30,16 +30,15 @@ std::optional<Record> DecodeRecord(Bytes bytes) {
   if ((bytes[0] & kEndReasonFlag) != 0) {
     const size_t protocol_index = bytes[0] % (1 << kEndReasonShift);
     if (protocol_index >= kStoredProtocols.size()) return std::nullopt;
-    binding.kind = EventKind::kDeleted;
+    binding.kind = (bytes[0] & kKeptPortFlag) != 0 ? EventKind::kEnded : EventKind::kDeleted;
+    binding.has_stamp = (bytes[0] & kStampFlag) != 0;
     binding.flow.protocol = kStoredProtocols[protocol_index];
-    binding.end_reason =
-        static_cast<nat::EndReason>((bytes[0] - kEndReasonFlag) >> kEndReasonShift);
+    binding.end_reason = static_cast<nat::EndReason>(bytes[0] % kStampFlag >> kEndReasonShift);
   } else {
     binding.kind = static_cast<EventKind>(bytes[0] >> kKindShift);
     binding.flow.protocol = static_cast<packet::Protocol>(bytes[0] % (1 << kKindShift));
   }
-  if (binding.kind > EventKind::kDeleted || !packet::IsSupported(binding.flow.protocol))
-    return std::nullopt;
+  if (!packet::IsSupported(binding.flow.protocol)) return std::nullopt;
   VisitBindingFields(binding.time, binding.start_time, binding, bytes.size(), read_fields);
   return binding;
 }

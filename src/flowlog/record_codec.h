@@ -22,12 +22,15 @@ constexpr size_t GetRecordSize(bool has_destination) {
 // The first byte of a binding record has the event kind above the 5 bits of the protocol number.
 inline constexpr int kKindShift = 5;
 inline constexpr uint8_t kCoverageType = 0xff;
-// That of a deletion instead has this flag, its end reason, and 2 bits that index kStoredProtocols.
+// That of a session's end instead has kEndReasonFlag, two more flags, 3 bits for its end reason,
+// and 2 bits that index kStoredProtocols.
 inline constexpr uint8_t kEndReasonFlag = 0x80;
+inline constexpr uint8_t kKeptPortFlag = 0x40;
+inline constexpr uint8_t kStampFlag = 0x20;
 inline constexpr int kEndReasonShift = 2;
 inline constexpr std::array kStoredProtocols = {packet::Protocol::kTcp, packet::Protocol::kUdp,
                                                 packet::Protocol::kIcmp};
-static_assert(ToNumber(nat::EndReason::kCount) <= kEndReasonFlag >> kEndReasonShift);
+static_assert(ToNumber(nat::EndReason::kCount) <= kStampFlag >> kEndReasonShift);
 
 using shardnat::ReadField;
 using shardnat::WriteField;
@@ -57,9 +60,10 @@ inline void VisitBindingFields(auto& time, auto& start_time, auto& binding, size
 [[gnu::flatten]] inline void EncodeBinding(WallTime time, WallTime start_time, const auto& binding,
                                            MutableBytes bytes) {
   bytes[0] = ToNumber(binding.kind) << kKindShift | ToNumber(binding.flow.protocol);
-  if (binding.kind == EventKind::kDeleted) {
+  if (IsSessionEnd(binding.kind)) {
     bytes[0] =
-        kEndReasonFlag | ToNumber(binding.end_reason) << kEndReasonShift |
+        kEndReasonFlag | (binding.kind == EventKind::kEnded ? kKeptPortFlag : 0) |
+        (binding.HasStamp() ? kStampFlag : 0) | ToNumber(binding.end_reason) << kEndReasonShift |
         (std::ranges::find(kStoredProtocols, binding.flow.protocol) - kStoredProtocols.begin());
   }
   uint8_t* cursor = &bytes[1];

@@ -9,6 +9,7 @@
 //
 // Entries are numbered from 1, and 0 ends a chain.
 
+#include <array>
 #include <cstdint>
 #include <filesystem>
 #include <string_view>
@@ -19,9 +20,10 @@
 
 namespace shardnat::flowlog {
 
-inline constexpr std::string_view kSegmentMagic = "SNATFLW2";
-// Up to release 0.6.0. Its records are those of version 2 without an end reason.
-inline constexpr std::string_view kFirstSegmentMagic = "SNATFLW1";
+inline constexpr std::string_view kSegmentMagic = "SNATFLW3";
+// Their records are a subset. Version 2, of release 0.7.0, has no stamp, kEnded or kReleased, and
+// version 1 has no end reason either.
+inline constexpr std::array<std::string_view, 2> kEarlierSegmentMagics = {"SNATFLW1", "SNATFLW2"};
 inline constexpr size_t kSegmentHeaderSize = 12;
 inline constexpr size_t kEntryNumberSize = 4;
 inline constexpr size_t kIndexHeaderSize = 16;

@@ -12,7 +12,7 @@
 namespace shardnat::flowlog {
 namespace {
 
-constexpr size_t kEntriesPerRead = 4096;
+constexpr size_t kEntriesPerBlock = 4096;
 
 // Returns the number of bytes read, which is below the size of `buffer` at the end of the file.
 absl::StatusOr<size_t> ReadAtOffset(const os::FileDescriptor& file,
@@ -32,8 +32,10 @@ absl::Status ReadExactly(const os::FileDescriptor& file, const std::filesystem::
 
 }  // namespace
 
-absl::StatusOr<SegmentReader> SegmentReader::Open(const SegmentPaths& paths) {
+absl::StatusOr<SegmentReader> SegmentReader::Open(const SegmentPaths& paths,
+                                                  BlockRangeCache* cache) {
   SegmentReader reader;
+  reader.cache_ = cache;
   reader.paths_ = paths;
   if (auto index = os::OpenFile(paths.index, O_RDONLY); index.ok())
     reader.index_ = *std::move(index);
@@ -50,7 +52,7 @@ absl::Status SegmentReader::ReadHeader() {
   }
   const size_t record_size = Load32(&header[kSegmentMagic.size()]);
   const std::string_view magic = AsStringView(header).substr(0, kSegmentMagic.size());
-  if ((magic != kSegmentMagic && magic != kFirstSegmentMagic) ||
+  if ((magic != kSegmentMagic && std::ranges::count(kEarlierSegmentMagics, magic) == 0) ||
       (record_size != kRecordSize && record_size != kRecordSizeWithDestination)) {
     return MakeFailedPrecondition("{} is not a flow log of format {}", paths_.entries.native(),
                                   kSegmentMagic);
@@ -61,7 +63,12 @@ absl::Status SegmentReader::ReadHeader() {
 
 absl::Status SegmentReader::ReadTimeRange() {
   if (!index_.IsValid()) {
-    return ScanRecords([&](const Record& record) { time_range_.Include(GetTime(record)); });
+    ASSIGN_OR_RETURN(const std::vector<WallTimeRange> ranges, ReadBlockRanges());
+    for (const WallTimeRange range : ranges) {
+      time_range_.Include(range.first);
+      time_range_.Include(range.last);
+    }
+    return absl::OkStatus();
   }
   std::array<uint8_t, kIndexHeaderSize> header{};
   RETURN_IF_ERROR(ReadExactly(index_, paths_.index, 0, header));
@@ -84,35 +91,52 @@ absl::StatusOr<std::vector<Record>> SegmentReader::FindRecords(Endpoint key) con
   return records;
 }
 
-absl::StatusOr<size_t> SegmentReader::ScanEntries(const auto& visit) const {
-  std::vector<uint8_t> buffer(kEntriesPerRead * entry_size_);
-  for (uint64_t offset = kSegmentHeaderSize;; offset += buffer.size()) {
-    ASSIGN_OR_RETURN(const size_t size, ReadAtOffset(entries_, paths_.entries, offset, buffer));
-    for (Bytes entries(buffer.data(), size); entries.size() >= entry_size_;
-         entries = entries.subspan(entry_size_)) {
-      if (!visit(entries.first(entry_size_).subspan(kEntryNumberSize))) return offset + size;
-    }
-    if (size < buffer.size()) return offset + size;
+absl::StatusOr<size_t> SegmentReader::ScanEntries(size_t block_index, const auto& visit) const {
+  std::vector<uint8_t> buffer(kEntriesPerBlock * entry_size_);
+  ASSIGN_OR_RETURN(const size_t size,
+                   ReadAtOffset(entries_, paths_.entries,
+                                kSegmentHeaderSize + block_index * buffer.size(), buffer));
+  size_t count = 0;
+  while (count < size / entry_size_ &&
+         visit(Bytes(buffer).subspan(count * entry_size_, entry_size_).subspan(kEntryNumberSize))) {
+    ++count;
   }
+  return count;
 }
 
 absl::Status SegmentReader::ScanRecords(absl::FunctionRef<void(const Record&)> visit) const {
-  return ScanEntries([&](Bytes bytes) {
-           const std::optional<Record> record = DecodeRecord(bytes);
-           if (record) visit(*record);
-           return record.has_value();
-         })
-      .status();
+  for (size_t block_index = 0;; ++block_index) {
+    ASSIGN_OR_RETURN(const size_t byte_count, ScanBlock(block_index, std::nullopt, visit));
+    if (byte_count < kEntriesPerBlock * entry_size_) return absl::OkStatus();
+  }
 }
 
-absl::StatusOr<size_t> SegmentReader::ScanBindings(
-    std::optional<TenantId> tenant, absl::FunctionRef<void(const BindingRecord&)> visit) const {
-  return ScanEntries([&](Bytes bytes) {
-    if (IsCoverage(bytes) || (tenant && DecodeTenant(bytes) != *tenant)) return true;
-    const std::optional<Record> record = DecodeRecord(bytes);
-    if (record) visit(std::get<BindingRecord>(*record));
-    return record.has_value();
-  });
+absl::StatusOr<std::vector<WallTimeRange>> SegmentReader::ReadBlockRanges() const {
+  std::vector<WallTimeRange> ranges;
+  if (cache_ != nullptr) ranges = cache_->GetRanges(paths_.entries);
+  while (true) {
+    WallTimeRange range;
+    ASSIGN_OR_RETURN(const size_t byte_count,
+                     ScanBlock(ranges.size(), std::nullopt,
+                               [&](const Record& record) { range.Include(GetTime(record)); }));
+    const bool is_last = byte_count < kEntriesPerBlock * entry_size_;
+    if (is_last && cache_ != nullptr) cache_->SetRanges(paths_.entries, ranges);
+    if (byte_count > 0) ranges.push_back(range);
+    if (is_last) return ranges;
+  }
+}
+
+absl::StatusOr<size_t> SegmentReader::ScanBlock(
+    size_t block_index, std::optional<TenantId> tenant,
+    absl::FunctionRef<void(const Record&)> visit) const {
+  ASSIGN_OR_RETURN(const size_t count, ScanEntries(block_index, [&](Bytes bytes) {
+                     if (tenant && !IsCoverage(bytes) && DecodeTenant(bytes) != *tenant)
+                       return true;
+                     const std::optional<Record> record = DecodeRecord(bytes);
+                     if (record) visit(*record);
+                     return record.has_value();
+                   }));
+  return count * entry_size_;
 }
 
 absl::Status SegmentReader::WalkChain(Endpoint key,
@@ -134,13 +158,13 @@ absl::Status SegmentReader::WalkChain(Endpoint key,
 }
 
 absl::Status EraseLaterSegments(const std::filesystem::path& directory, WallTime time,
-                                std::vector<uint64_t>& numbers) {
+                                std::vector<uint64_t>& numbers, BlockRangeCache* cache) {
   for (size_t kept_count = 0; kept_count < numbers.size();) {
     const size_t middle = std::midpoint(kept_count, numbers.size());
     size_t index = middle;
     WallTime start = WallTime::max();  // Of the first segment from `middle` on that has a record.
     while (start == WallTime::max() && index < numbers.size()) {
-      const auto segment = SegmentReader::Open(GetSegmentPaths(directory, numbers[index++]));
+      const auto segment = SegmentReader::Open(GetSegmentPaths(directory, numbers[index++]), cache);
       if (!absl::IsNotFound(segment.status())) RETURN_IF_ERROR(segment.status());
       start = segment.ok() ? segment->GetTimeRange().first : WallTime();
     }

@@ -76,7 +76,12 @@ bool IsLaterRecordOf(const BindingRecord& binding, const BindingRecord& later) {
 }
 
 bool IsSameBinding(const BindingRecord& earlier, const BindingRecord& later) {
-  return earlier.kind != EventKind::kDeleted && IsLaterRecordOf(earlier, later);
+  return !IsPortRelease(earlier.kind) && IsLaterRecordOf(earlier, later);
+}
+
+// Releases up to 0.6.0, which logged no reason, also logged deletions that were never committed.
+bool IsCommittedEnd(const BindingRecord& record) {
+  return IsSessionEnd(record.kind) && record.end_reason != nat::EndReason::kUnknown;
 }
 
 // Gives `binding` the kind, time and end reason of its last record. A deletion can follow the
@@ -85,7 +90,9 @@ bool IsSameBinding(const BindingRecord& earlier, const BindingRecord& later) {
 void ApplyLaterRecords(const Evidence& evidence, const CoverageHistory& history,
                        BindingRecord& binding) {
   for (auto record = evidence.after_next.rbegin();
-       record != evidence.after_next.rend() && IsLaterRecordOf(binding, *record); ++record) {
+       record != evidence.after_next.rend() && !IsCommittedEnd(binding) &&
+       IsLaterRecordOf(binding, *record);
+       ++record) {
     if (!history.HasValidTable(record->time)) continue;
     binding.kind = record->kind;
     binding.time = record->time;
@@ -97,7 +104,8 @@ Attribution EvaluateEvidence(const Evidence& evidence, const CoverageHistory& hi
                              WallTimeRange period) {
   const bool is_next_valid = evidence.next && history.HasValidTable(evidence.next->time);
   if (is_next_valid && evidence.previous && IsSameBinding(*evidence.previous, *evidence.next)) {
-    BindingRecord binding = *evidence.next;
+    BindingRecord binding =
+        IsCommittedEnd(*evidence.previous) ? *evidence.previous : *evidence.next;
     binding.start_time = evidence.previous->start_time;
     return {Verdict::kBound, binding};
   }
@@ -110,7 +118,7 @@ Attribution EvaluateEvidence(const Evidence& evidence, const CoverageHistory& hi
   const bool is_previous_current = evidence.previous &&
                                    evidence.previous->time >= coverage->table_start &&
                                    evidence.previous->time > coverage->last_loss_time;
-  if (is_previous_current && evidence.previous->kind != EventKind::kDeleted) {
+  if (is_previous_current && !IsPortRelease(evidence.previous->kind)) {
     return {Verdict::kBound, evidence.previous};
   }
   if (!history.IsComplete(*coverage, period)) return {Verdict::kNotCovered};

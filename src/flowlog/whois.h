@@ -18,7 +18,7 @@ struct Attribution {
   };
 
   Verdict verdict = Verdict::kNotCovered;
-  // With kBound, the binding's last record. If its kind is kDeleted, its time is the binding's end.
+  // With kBound, the record of the session's end, or else its last record.
   std::optional<BindingRecord> binding;
 };
 

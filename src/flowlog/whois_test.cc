@@ -288,8 +288,8 @@ TEST_F(WhoisTest, ReportsDamagedSegmentAndUnsupportedVersion) {
   EXPECT_THAT(QueryLog(10).status().ToString(), HasSubstr("is truncated"));
   std::filesystem::resize_file(path, 100);
   EXPECT_THAT(QueryLog(10).status().ToString(), HasSubstr("is corrupt"));
-  std::ofstream(path) << "SNATFLW3....";
-  EXPECT_THAT(QueryLog(10).status().ToString(), HasSubstr("not a flow log of format SNATFLW2"));
+  std::ofstream(path) << "SNATFLW4....";
+  EXPECT_THAT(QueryLog(10).status().ToString(), HasSubstr("not a flow log of format SNATFLW3"));
 }
 
 TEST_F(WhoisTest, SecondWriterIsRefused) {

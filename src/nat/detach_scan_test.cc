@@ -27,7 +27,7 @@ TEST(DetachScanTest, DetachEndsOnlyItsVmsSessionsWhileOthersChange) {
   // The scan has stopped among these.
   for (uint32_t index = 0; index < 3'000; ++index) {
     Session* session = owner.table().FindByFlow(MakeExampleFlow(index));
-    if (session->status == SessionStatus::kLive) owner.logger().Delete(*session);
+    if (session->status == SessionStatus::kLive) owner.logger().Delete(now, *session);
   }
   for (int step = 0; step < 50; ++step) {
     owner.CommitLog(now);

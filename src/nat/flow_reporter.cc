@@ -19,62 +19,90 @@ FlowReporter::FlowReporter(const SessionStore& store, const SessionLifetimes& li
       coverages_{{prefix, now, kNever}},
       next_coverage_report_time_(sink == nullptr ? kNever : now) {}
 
+Duration FlowReporter::GetAge(Time now, const Session& session) const {
+  const auto revival =
+      revival_times_.empty() ? revival_times_.end() : revival_times_.find(store_.GetId(session));
+  return revival == revival_times_.end() ? lifetimes_.GetAge(now, session) : now - revival->second;
+}
+
+std::optional<EndStamp> FlowReporter::MakeEndStamp(Time now, const Session& session) const {
+  if (sink_ == nullptr) return std::nullopt;
+  return EndStamp{sink_->ToUnixMilliseconds(now), ToTickCount(GetAge(now, session))};
+}
+
+FlowEvent FlowReporter::MakeEvent(Time now, FlowEvent::Kind kind, const Session& session,
+                                  bool is_owner) const {
+  return {kind,
+          is_owner,
+          GetAge(now, session),
+          session.GetFlow(),
+          session.vm,
+          session.GetPublicEndpoint()};
+}
+
 void FlowReporter::ReportEvent(Time now, FlowEvent::Kind kind, const Session& session,
-                               bool is_owner, EndReason end_reason) {
+                               bool is_owner) {
   if (sink_ == nullptr) return;
-  const Endpoint endpoint = session.GetPublicEndpoint();
-  const FlowEvent event{
-      kind,     is_owner,  lifetimes_.GetAge(now, session), session.GetFlow(), session.vm,
-      endpoint, end_reason};
-  if (!deletions_.empty()) SettleDeletions(now, event);
-  if (kind != FlowEvent::Kind::kDeleted || is_owner || applied_position_ == 0) {
-    return sink_->ReportFlowEvent(now, event);
-  }
-  ShrinkIfSparse(deletion_numbers_);
-  deletion_numbers_.emplace(endpoint, first_deletion_number_ + deletions_.size());
-  deletions_.push_back({event, now, applied_position_});
+  const FlowEvent event = MakeEvent(now, kind, session, is_owner);
+  if (!release_numbers_.empty()) SettleRelease(event);
+  sink_->ReportFlowEvent(now, event);
 }
 
-void FlowReporter::SettleDeletions(Time now, const FlowEvent& next_event) {
-  ReportCommittedDeletions(now);
-  // The start of a session has settled the previous Delete of its endpoint.
-  if (next_event.kind == FlowEvent::Kind::kDeleted) return;
-  const auto number = deletion_numbers_.find(next_event.public_endpoint);
-  if (number == deletion_numbers_.end()) return;
+void FlowReporter::ReportEnd(Time now, FlowEvent::Kind kind, const Session& session, bool is_owner,
+                             EndReason reason, std::optional<EndStamp> stamp, uint64_t position) {
+  if (sink_ == nullptr) return;
+  FlowEvent event = MakeEvent(now, kind, session, is_owner);
+  event.end_reason = reason;
+  event.stamp = stamp;
+  if (IsPortRelease(kind) && !revival_times_.empty()) revival_times_.erase(store_.GetId(session));
+  ReportAtCommit(now, event, position);
+}
+
+void FlowReporter::ReportRevival(Time now, const Session& session, bool is_owner,
+                                 uint64_t position) {
+  if (sink_ == nullptr) return;
+  revival_times_[store_.GetId(session)] = now;
+  ReportAtCommit(now, MakeEvent(now, FlowEvent::Kind::kActive, session, is_owner), position);
+}
+
+void FlowReporter::ReportAtCommit(Time now, const FlowEvent& event, uint64_t position) {
+  if (position == 0) return sink_->ReportFlowEvent(now, event);
+  if (IsPortRelease(event.kind)) {
+    ShrinkIfSparse(release_numbers_);
+    release_numbers_.emplace(event.public_endpoint, first_event_number_ + deferred_events_.size());
+  }
+  deferred_events_.push_back({event, now, position});
+}
+
+void FlowReporter::SettleRelease(const FlowEvent& next_event) {
+  const auto number = release_numbers_.find(next_event.public_endpoint);
+  if (number == release_numbers_.end()) return;
   // The owner has either revoked that Delete, or committed it before it reused the endpoint.
-  DeferredDeletion& previous = deletions_[number->second - first_deletion_number_];
-  deletion_numbers_.erase(number);
-  previous.is_settled = true;
-  const bool is_revoked =
-      next_event.kind == FlowEvent::Kind::kActive && previous.event.flow == next_event.flow;
-  if (!is_revoked) ReportDeletion(now, previous);
-}
-
-void FlowReporter::CommitAppliedRecords(uint64_t position) {
-  while (committed_deletion_count_ < deletions_.size() &&
-         deletions_[committed_deletion_count_].position <= position) {
-    ++committed_deletion_count_;
+  DeferredEvent& release = deferred_events_[number->second - first_event_number_];
+  if (next_event.kind != FlowEvent::Kind::kActive || release.event.flow != next_event.flow) {
+    return HandleCommit(release.position);
   }
+  release.is_revoked = true;
+  release_numbers_.erase(number);
 }
 
-void FlowReporter::ReportDeletion(Time now, DeferredDeletion deletion) {
-  deletion.event.age += now - deletion.time;
-  sink_->ReportFlowEvent(now, deletion.event);
-}
-
-void FlowReporter::ReportCommittedDeletions(Time now) {
-  for (; committed_deletion_count_ > 0; --committed_deletion_count_) {
-    if (const DeferredDeletion& deletion = deletions_.front(); !deletion.is_settled) {
-      ReportDeletion(now, deletion);
-      deletion_numbers_.erase(deletion.event.public_endpoint);
+void FlowReporter::HandleCommit(uint64_t position) {
+  while (!deferred_events_.empty() && deferred_events_.front().position <= position) {
+    if (const DeferredEvent& deferred = deferred_events_.front(); !deferred.is_revoked) {
+      sink_->ReportFlowEvent(deferred.time, deferred.event);
+      if (IsPortRelease(deferred.event.kind))
+        release_numbers_.erase(deferred.event.public_endpoint);
     }
-    deletions_.pop_front();
-    ++first_deletion_number_;
+    deferred_events_.pop_front();
+    ++first_event_number_;
   }
+}
+
+void FlowReporter::ResetPositions() {
+  for (DeferredEvent& deferred : deferred_events_) deferred.position = 0;
 }
 
 void FlowReporter::ReportSynchronized(Time now, Time confirmed_time, bool is_owner) {
-  ReportCommittedDeletions(now);
   if (now >= next_active_report_time_) ReportActiveSessions(now, is_owner);
   if (now < next_coverage_report_time_) return;
   for (Coverage& coverage : coverages_) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
@@ -12,8 +13,9 @@ namespace shardnat::nat {
 
 // Reports the bindings of one table to the flow log.
 //
-// An owner can revoke a Delete until its commit, and a replaced buddy never learns of that. So a
-// follower's kDeleted event waits for the commit, and is lost with the table if none arrives.
+// An owner can revoke a Delete until its commit, and a replaced buddy never learns of that. So an
+// end waits for the commit of its record, at `position`, and is lost with the table if none
+// arrives. A `position` of 0 stands for a committed record.
 class FlowReporter {
  public:
   // `sink` may be null. All three must outlive the reporter.
@@ -24,27 +26,35 @@ class FlowReporter {
   void AddPrefix(Ipv4Prefix prefix) {
     coverages_.push_back({prefix, coverages_.front().table_start, kNever});
   }
-  void ReportEvent(Time now, FlowEvent::Kind kind, const Session& session, bool is_owner,
-                   EndReason end_reason = EndReason::kUnknown);
-  // The record at `position` causes the following events. 0 stands for a committed record.
-  void SetAppliedPosition(uint64_t position) { applied_position_ = position; }
-  // Lets the next report include the deletions of the records up to `position`.
-  void CommitAppliedRecords(uint64_t position);
+  // Empty without a sink.
+  std::optional<EndStamp> MakeEndStamp(Time now, const Session& session) const;
+  // `kind` is kCreated or kActive.
+  void ReportEvent(Time now, FlowEvent::Kind kind, const Session& session, bool is_owner);
+  // `kind` is kEnded, kReleased or kDeleted.
+  void ReportEnd(Time now, FlowEvent::Kind kind, const Session& session, bool is_owner,
+                 EndReason reason, std::optional<EndStamp> stamp, uint64_t position);
+  // The next connection of the ended `session` starts at `now`.
+  void ReportRevival(Time now, const Session& session, bool is_owner, uint64_t position);
+  // Reports the events of the records up to `position`.
+  void HandleCommit(uint64_t position);
+  // The positions are those of a log that has ended. A commit in the next log includes them.
+  void ResetPositions();
   // Reports the coverage and a bounded number of active sessions, if they are due.
   void ReportSynchronized(Time now, Time confirmed_time, bool is_owner);
 
  private:
-  struct DeferredDeletion {
+  struct DeferredEvent {
     FlowEvent event;
     Time time;  // Of `event.age`.
     uint64_t position = 0;
-    bool is_settled = false;  // It has been reported or revoked.
+    bool is_revoked = false;
   };
 
-  // Reports or discards the deletions that must not follow `next_event`.
-  void SettleDeletions(Time now, const FlowEvent& next_event);
-  void ReportDeletion(Time now, DeferredDeletion deletion);
-  void ReportCommittedDeletions(Time now);
+  Duration GetAge(Time now, const Session& session) const;
+  FlowEvent MakeEvent(Time now, FlowEvent::Kind kind, const Session& session, bool is_owner) const;
+  void ReportAtCommit(Time now, const FlowEvent& event, uint64_t position);
+  // Reports or discards the release of the endpoint that `next_event` binds.
+  void SettleRelease(const FlowEvent& next_event);
   void ReportActiveSessions(Time now, bool is_owner);
 
   const SessionStore& store_;
@@ -55,11 +65,10 @@ class FlowReporter {
   std::vector<Coverage> coverages_;  // One for each prefix.
   Time next_coverage_report_time_;
 
-  uint64_t applied_position_ = 0;
-  std::deque<DeferredDeletion> deletions_;  // In the order of the log.
-  uint32_t first_deletion_number_ = 0;      // Of the front of `deletions_`. It may wrap around.
-  size_t committed_deletion_count_ = 0;     // At the front of `deletions_`.
-  absl::flat_hash_map<Endpoint, uint32_t> deletion_numbers_;  // Of those that are not settled.
+  std::deque<DeferredEvent> deferred_events_;  // In the order of the log.
+  uint32_t first_event_number_ = 0;  // Of the front of `deferred_events_`. It may wrap around.
+  absl::flat_hash_map<Endpoint, uint32_t> release_numbers_;  // Of those that may be revoked.
+  absl::flat_hash_map<SessionId, Time> revival_times_;
 };
 
 }  // namespace shardnat::nat

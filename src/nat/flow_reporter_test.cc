@@ -11,56 +11,123 @@ namespace {
 using enum FlowEvent::Kind;
 using ::testing::ElementsAre;
 
-// The buddy has applied the Delete of its only session, at position 2.
-class AppliedDeleteTest : public ::testing::Test, FlowEventSink {
- protected:
-  static constexpr Settings kSettings{.last_port = 1039};
+// Its calendar is `offset` ahead of the monotonic clock.
+class RecordingSink : public FlowEventSink {
+ public:
+  explicit RecordingSink(Duration offset) : offset_(offset) {}
 
-  AppliedDeleteTest() {
-    owner_.StartOwning(now_);
-    Session& session = *owner_.logger().Create(now_, MakeExampleFlow(1), VmId{1}).session;
-    ApplyLastRecord(1);
-    owner_.CommitLog(now_);
-    owner_.logger().Delete(session);
-    ApplyLastRecord(2);
+  int64_t ToUnixMilliseconds(Time time) const override {
+    return (time.time_since_epoch() + offset_) / 1ms;
   }
-
   void ReportFlowEvent(Time /*now*/, const FlowEvent& event) override {
-    kinds_.push_back(event.kind);
+    kinds.push_back(event.kind);
+    events.push_back(event);
   }
   void ReportCoverage(Time /*now*/, const Coverage& /*coverage*/) override {}
 
-  void ApplyLastRecord(uint64_t position) {
-    ASSERT_TRUE(buddy_.applier().ApplyRecord(now_, owner_.unsent_records.back(), position).ok());
+  std::vector<FlowEvent::Kind> kinds;
+  std::vector<FlowEvent> events;
+
+ private:
+  Duration offset_;
+};
+
+// Both replicas have one session, which is 5 s old.
+class FlowReporterTest : public ::testing::Test {
+ protected:
+  static constexpr Settings kSettings{.last_port = 1039};
+
+  FlowReporterTest() {
+    owner_.StartOwning(now_);
+    session_ = owner_.logger().Create(now_, MakeExampleFlow(1), VmId{1}).session;
+    CommitLastRecord();
+    now_ += 5s;
   }
-  const std::vector<FlowEvent::Kind>& PollEvents() {
-    buddy_.table().ReportSynchronized(now_, now_);
-    return kinds_;
+
+  void ApplyLastRecord() {
+    ASSERT_TRUE(buddy_.applier().ApplyRecord(now_, owner_.unsent_records.back(), ++position_).ok());
+  }
+  void CommitLastRecord() {
+    ApplyLastRecord();
+    owner_.CommitLog(now_);
+    buddy_.applier().CommitAppliedRecords(position_);
+  }
+  void KeepPortForFormerReplica() { owner_.table().lifetimes().SetStaleLease(now_, now_ + 20min); }
+  void ExpectKinds(const std::vector<FlowEvent::Kind>& kinds) {
+    EXPECT_EQ(owner_sink_.kinds, kinds);
+    EXPECT_EQ(buddy_sink_.kinds, kinds);
+  }
+  void ExpectLastStamp(Time time, Duration age) {
+    for (const RecordingSink* sink : {&owner_sink_, &buddy_sink_}) {
+      const EndStamp stamp = sink->events.back().stamp.value();
+      EXPECT_EQ(stamp.unix_milliseconds, owner_sink_.ToUnixMilliseconds(time));
+      EXPECT_EQ(stamp.age, ToTickCount(age));
+    }
   }
 
   Time now_ = Time() + 1h;
-  std::vector<FlowEvent::Kind> kinds_;
-  TestReplica owner_{kSettings, 32, now_};
-  TestReplica buddy_{kSettings, 32, now_, this};
+  uint64_t position_ = 0;
+  RecordingSink owner_sink_{24h * 365 * 57};
+  RecordingSink buddy_sink_{24h * 365 * 57 + 1s};
+  TestReplica owner_{kSettings, 32, now_, &owner_sink_};
+  TestReplica buddy_{kSettings, 32, now_, &buddy_sink_};
+  Session* session_ = nullptr;
 };
 
-TEST_F(AppliedDeleteTest, IsLoggedAtItsCommit) {
-  buddy_.applier().CommitAppliedRecords(1);
-  EXPECT_THAT(PollEvents(), ElementsAre(kCreated));
-  buddy_.applier().CommitAppliedRecords(2);
-  EXPECT_THAT(PollEvents(), ElementsAre(kCreated, kDeleted));
+TEST_F(FlowReporterTest, DeleteIsLoggedAtItsCommitWithTheOwnersTime) {
+  const Time end_time = now_;
+  owner_.logger().Delete(now_, *session_);
+  now_ += 3s;
+  ApplyLastRecord();
+  buddy_.applier().CommitAppliedRecords(position_ - 1);
+  ExpectKinds({kCreated});
+  owner_.CommitLog(now_ += 3s);
+  buddy_.applier().CommitAppliedRecords(position_);
+  ExpectKinds({kCreated, kDeleted});
+  ExpectLastStamp(end_time, 5s);
 }
 
-TEST_F(AppliedDeleteTest, IsLoggedAfterATakeover) {
+TEST_F(FlowReporterTest, AppliedDeleteIsLoggedAfterATakeover) {
+  owner_.logger().Delete(now_, *session_);
+  ApplyLastRecord();
   buddy_.StartOwning(now_, Inheritance::kRecent);
-  EXPECT_THAT(PollEvents(), ElementsAre(kCreated, kDeleted));
+  EXPECT_THAT(buddy_sink_.kinds, ElementsAre(kCreated, kDeleted));
 }
 
-TEST_F(AppliedDeleteTest, IsNotLoggedIfTheOwnerRevokesIt) {
-  owner_.logger().RevokeUncommittedDeletes(now_);
-  ApplyLastRecord(3);
-  buddy_.applier().CommitAppliedRecords(3);
-  EXPECT_THAT(PollEvents(), ElementsAre(kCreated, kActive));
+TEST_F(FlowReporterTest, RevokedDeleteEndsTheSessionButReleasesNoPort) {
+  const Time end_time = now_;
+  owner_.logger().Delete(now_, *session_);
+  ApplyLastRecord();
+  owner_.logger().RevokeUncommittedDeletes(now_ += 1s);
+  CommitLastRecord();
+  ExpectKinds({kCreated, kActive, kEnded});
+  ExpectLastStamp(end_time, 5s);
+}
+
+TEST_F(FlowReporterTest, EndAndReleaseOfAKeptPortAreLoggedApart) {
+  KeepPortForFormerReplica();
+  owner_.logger().EndSession(now_, *session_, EndReason::kDeleted);
+  ExpectKinds({kCreated});
+  CommitLastRecord();
+  ExpectKinds({kCreated, kEnded});
+  ExpectLastStamp(now_, 5s);
+  EXPECT_EQ(buddy_sink_.events.back().end_reason, EndReason::kDeleted);
+
+  owner_.logger().Delete(now_ += 20min, *session_);
+  CommitLastRecord();
+  ExpectKinds({kCreated, kEnded, kReleased});
+}
+
+TEST_F(FlowReporterTest, NextConnectionOnAKeptPortIsAnotherSession) {
+  KeepPortForFormerReplica();
+  owner_.logger().EndSession(now_, *session_);
+  CommitLastRecord();
+  owner_.logger().ReviveSession(now_ += 10s, *session_, {});
+  CommitLastRecord();
+  owner_.logger().EndSession(now_ += 2s, *session_);
+  CommitLastRecord();
+  ExpectKinds({kCreated, kEnded, kActive, kEnded});
+  ExpectLastStamp(now_, 2s);
 }
 
 }  // namespace

@@ -106,7 +106,7 @@ TEST(PortAllocatorTest, ReusedTupleGetsAnotherPortWhileItsFormerOneIsWithheld) {
   Session& first = *owner.logger().Create(kNow, flow, kVm).session;
   const Endpoint former_endpoint = first.GetPublicEndpoint();
   owner.CommitLog(kNow);
-  owner.logger().Delete(first);
+  owner.logger().Delete(kNow, first);
   owner.CommitLog(kNow);
   const SessionLogger::CreateResult result =
       owner.logger().Create(kNow, flow, kVm, {}, kNoReferrer,

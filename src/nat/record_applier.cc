@@ -10,7 +10,7 @@ namespace shardnat::nat {
 absl::Status RecordApplier::ApplyRecord(Time now, Bytes bytes, uint64_t position) {
   SHARDNAT_CHECK(!table_.IsOwned());
   apply_position_ = position;
-  table_.flow_reporter().SetAppliedPosition(position);
+  end_stamp_.reset();
   while (!bytes.empty()) {
     RETURN_IF_ERROR(DecodeRecord(bytes, [&](const auto& entry) { return ApplyEntry(now, entry); }));
   }
@@ -18,7 +18,7 @@ absl::Status RecordApplier::ApplyRecord(Time now, Bytes bytes, uint64_t position
 }
 
 void RecordApplier::CommitAppliedRecords(uint64_t position) {
-  table_.flow_reporter().CommitAppliedRecords(position);
+  table_.flow_reporter().HandleCommit(position);
   while (!applied_creates_.empty() && applied_creates_.front().position <= position) {
     Session& session = *table_.GetSession(applied_creates_.front().id);
     session.status = SessionStatus::kLive;
@@ -31,6 +31,14 @@ void RecordApplier::AwaitAppliedCommit(Session& session) {
   if (apply_position_ == 0) return;
   session.status = SessionStatus::kPending;
   applied_creates_.push_back({apply_position_, table_.GetId(session)});
+}
+
+void RecordApplier::ReportEndOrRevival(Time now, const Session& session, bool was_end_logged) {
+  if (end_stamp_) {
+    table_.ReportEnd(now, session, *end_stamp_, apply_position_);
+  } else if (was_end_logged && !session.has_ended) {
+    table_.flow_reporter().ReportRevival(now, session, /*is_owner=*/false, apply_position_);
+  }
 }
 
 void RecordApplier::PrefetchRecords(std::span<const Bytes> records) const {
@@ -168,19 +176,25 @@ absl::Status RecordApplier::ApplyEntry(Time now, const SessionRecord& record) {
     session.status = SessionStatus::kLive;
     AwaitAppliedCommit(session);
   }
+  const bool was_end_logged = session.is_end_logged;
   table_.lifetimes().ApplyHistory(now, session, record);
   table_.ApplyProgress(now, session, record.progress);
   table_.PublishSession(session);
   if (existing == nullptr) table_.ReportFlowEvent(now, FlowEvent::Kind::kActive, session);
+  ReportEndOrRevival(now, session, was_end_logged);
   return absl::OkStatus();
 }
 
 absl::Status RecordApplier::ApplyEntry(Time now, const UpdateRecord& record) {
-  if (Session* session = table_.GetSession(record.id)) {
+  if (record.id == kEndStampId) {
+    end_stamp_ = DecodeEndStamp(record);
+  } else if (Session* session = table_.GetSession(record.id)) {
+    const bool was_end_logged = session->is_end_logged;
     table_.ApplyProgress(now, *session, record.progress);
     ReachabilityChecks::ApplyQueryCount(table_.clock().ToTick(now), *session,
                                         record.progress.query_count);
     table_.PublishSession(*session);
+    ReportEndOrRevival(now, *session, was_end_logged);
   }
   return absl::OkStatus();
 }
@@ -199,7 +213,7 @@ absl::Status RecordApplier::ApplyEntry(Time now, const DeleteRecord& record) {
                     [&](const auto& change) { return change.id == table_.GetId(*session); });
     }
     table_.SetEndReason(*session, record.end_reason);
-    table_.RemoveSession(now, *session);
+    table_.RemoveSession(now, *session, end_stamp_, apply_position_);
   } else {
     return MakeFailedPrecondition("the Delete of {} does not match its session, {}",
                                   ToString(record.public_endpoint), ToString(session->GetFlow()));

@@ -36,6 +36,8 @@ class RecordApplier {
   absl::StatusOr<Session*> FindByBinding(const Binding& binding);
   absl::StatusOr<Session*> AddSession(Time now, const CreateRecord& record);
   void AwaitAppliedCommit(Session& session);
+  // Reports the end or the revival that the current entry has caused.
+  void ReportEndOrRevival(Time now, const Session& session, bool was_end_logged);
   void PrefetchBinding(const Binding& binding) const;
   void PrefetchRelease(const QuarantineRecord& record) const;
   template <typename Entry>
@@ -52,6 +54,7 @@ class RecordApplier {
   uint32_t replaced_count_ = 0;
   std::deque<AppliedCreate> applied_creates_;  // The pending sessions.
   uint64_t apply_position_ = 0;                // Of the current ApplyRecord().
+  std::optional<EndStamp> end_stamp_;          // Of that record.
 };
 
 }  // namespace shardnat::nat

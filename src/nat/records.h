@@ -15,6 +15,7 @@
 #include "base/status.h"
 #include "nat/end_reason.h"
 #include "nat/entry_array.h"
+#include "nat/flow_event.h"
 #include "nat/session.h"
 #include "nat/tick.h"
 #include "packet/flow_key.h"
@@ -46,12 +47,14 @@ struct Binding {
 
 // What packets change in a session.
 struct FlowProgress {
+  static constexpr uint8_t kEndIsLogged = 2;
+
   IdleState idle_state = IdleState::kCurrent;
   Tick last_packet_age = 0;
   Tick takeover_age = 0;  // Of the last loss of a replica that may have translated a later packet.
   uint8_t query_count = 0;  // See ReachabilityChecks.
   uint8_t is_expiring = 0;
-  uint8_t has_ended = 0;
+  uint8_t has_ended = 0;  // 0, 1, or kEndIsLogged for Session::is_end_logged.
   uint8_t is_number_uncommitted = 0;
   tunnel::ConnectionNumber connection_number;
   EndReason end_reason = EndReason::kClosed;  // If `has_ended`.
@@ -83,6 +86,25 @@ struct UpdateRecord {
     progress.VisitFields(visit);
   }
 };
+
+// An EndStamp precedes the entry that ends or deletes its session, in the same log record. It has
+// the form of an Update of no session, which release 0.7.0 skips.
+inline constexpr SessionId kEndStampId = 0;
+
+constexpr UpdateRecord EncodeEndStamp(EndStamp stamp) {
+  return {kEndStampId,
+          {.last_packet_age = static_cast<Tick>(stamp.unix_milliseconds),
+           .takeover_age = stamp.age,
+           .query_count = static_cast<uint8_t>(stamp.unix_milliseconds >> 32),
+           .is_expiring = static_cast<uint8_t>(stamp.unix_milliseconds >> 40)}};
+}
+
+constexpr EndStamp DecodeEndStamp(const UpdateRecord& record) {
+  const FlowProgress& fields = record.progress;
+  return {int64_t{fields.is_expiring} << 40 | int64_t{fields.query_count} << 32 |
+              fields.last_packet_age,
+          fields.takeover_age};
+}
 
 // An existing session, in a snapshot or because it is unconfirmed.
 struct SessionRecord {

@@ -38,7 +38,7 @@ class SavedTablesTest : public testing::Test {
     owner_.logger().Create(kNow, MakeExampleFlow(number), VmId{1});
   }
   void DeleteSession(uint32_t number) {
-    owner_.logger().Delete(*owner_.table().FindByFlow(MakeExampleFlow(number)));
+    owner_.logger().Delete(kNow, *owner_.table().FindByFlow(MakeExampleFlow(number)));
   }
   absl::StatusOr<std::vector<SavedSlice>> ReadSlices() {
     const absl::StatusOr<SavedBlocks> blocks = SavedBlocks::Read(owner_.GetPool().blocks);

@@ -104,7 +104,8 @@ struct alignas(32) Session : SessionHeader {
   // `mode` is `requested_mode` unless the remote address is blocked.
   SessionMode requested_mode : 1 = SessionMode::kPassToWorker;
   bool is_blocked : 1 = false;
-  bool reserved : 1 = false;  // Otherwise this bit of the saved format would be indeterminate.
+  // With `has_ended`: the end had an EndStamp, so the removal logs only the release of the port.
+  bool is_end_logged : 1 = false;
 
   uint32_t last_packet_tick = 0;  // Or the time of the end, if that is later.
   // See SessionLifetimes for these three.

@@ -142,8 +142,9 @@ void SessionExpiry::DeleteAfterLeases(Time now, Tick tick, Session& session) {
     }
     return timers_.SetTimer(session, lifetimes_.GetNextCheckTick(tick, end_tick));
   }
-  logger_.Delete(session, ReachabilityChecks::IsUnreachable(session) ? EndReason::kVmUnreachable
-                                                                     : EndReason::kIdleTimeout);
+  logger_.Delete(now, session,
+                 ReachabilityChecks::IsUnreachable(session) ? EndReason::kVmUnreachable
+                                                            : EndReason::kIdleTimeout);
 }
 
 }  // namespace shardnat::nat

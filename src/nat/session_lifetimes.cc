@@ -135,13 +135,14 @@ Tick SessionLifetimes::GetDormancyEndTick(const Session& session) const {
 
 FlowProgress SessionLifetimes::DescribeProgress(Time now, const Session& session) const {
   const Tick tick = clock_.ToTick(now);
-  return {.idle_state = GetEffectiveState(session),
-          .last_packet_age = GetMinimumAge(tick, GetLastPacketTick(session)),
-          .takeover_age = GetMinimumAge(tick, GetTakeoverTick(session)),
-          .is_expiring = session.is_expiring,
-          .has_ended = session.has_ended,
-          .is_number_uncommitted = session.is_number_uncommitted,
-          .connection_number = session.connection_number};
+  return {
+      .idle_state = GetEffectiveState(session),
+      .last_packet_age = GetMinimumAge(tick, GetLastPacketTick(session)),
+      .takeover_age = GetMinimumAge(tick, GetTakeoverTick(session)),
+      .is_expiring = session.is_expiring,
+      .has_ended = session.is_end_logged ? FlowProgress::kEndIsLogged : uint8_t{session.has_ended},
+      .is_number_uncommitted = session.is_number_uncommitted,
+      .connection_number = session.connection_number};
 }
 
 SessionRecord SessionLifetimes::DescribeSession(Time now, SessionId id,

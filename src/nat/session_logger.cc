@@ -47,6 +47,7 @@ void SessionLogger::StartOwning(Time now) {
 void SessionLogger::StopOwning() {
   SHARDNAT_CHECK(table_.IsOwned());
   uncommitted_numbers_.clear();
+  table_.flow_reporter().ResetPositions();
   // The next owner gets this with the first activity report, and so expires no session too early.
   if (const std::optional<Time> time = checkpoints_.GetLastUnloggedChangeTime()) {
     table_.lifetimes().RecordUnseenPackets(*time);
@@ -96,7 +97,7 @@ PortRefusal SessionLogger::CheckCreate(const packet::FlowKey& flow, VmId vm) con
   return table_.ports().ChoosePort(flow, vm, probe_random).refusal;
 }
 
-void SessionLogger::Delete(Session& session, EndReason reason) {
+void SessionLogger::Delete(Time now, Session& session, EndReason reason) {
   SHARDNAT_CHECK(table_.IsOwned() && session.status == SessionStatus::kLive);
   if (!session.has_ended) table_.SetEndReason(session, reason);
   session.status = SessionStatus::kDeleting;
@@ -105,19 +106,26 @@ void SessionLogger::Delete(Session& session, EndReason reason) {
   checkpoints_.RemoveSession(table_.GetId(session));
   const DeleteRecord record{table_.GetId(session), session.GetPublicEndpoint(), session.tenant,
                             session.GetRemoteEndpoint(), table_.GetEndReason(session)};
-  uncommitted_deletes_.push_back({LogRecord(record), table_.GetId(session)});
+  const std::optional<EndStamp> stamp = table_.flow_reporter().MakeEndStamp(now, session);
+  uncommitted_deletes_.push_back({LogRecord(record, stamp), table_.GetId(session), stamp});
 }
 
 uint64_t SessionLogger::EndSession(Time now, Session& session, EndReason reason) {
   SHARDNAT_CHECK(table_.IsOwned() && session.status == SessionStatus::kLive);
   if (table_.lifetimes().GetPortReleaseTick(session) <= table_.clock().ToTick(now)) {
-    Delete(session, reason);
+    Delete(now, session, reason);
     return uncommitted_deletes_.back().log_index;
   }
   const bool had_ended = session.has_ended;
   if (!had_ended) table_.SetEndReason(session, reason);
   MarkEnded(now, session);
-  return had_ended ? 0 : LogUpdate(now, session);
+  if (had_ended) return 0;
+  const std::optional<EndStamp> stamp = table_.flow_reporter().MakeEndStamp(now, session);
+  session.is_end_logged = stamp.has_value();
+  checkpoints_.RemoveSession(table_.GetId(session));
+  const uint64_t log_index = LogRecord(DescribeUpdate(now, session), stamp);
+  if (stamp) table_.ReportEnd(now, session, *stamp, log_index);
+  return log_index;
 }
 
 void SessionLogger::MarkEnded(Time now, Session& session) {
@@ -134,6 +142,7 @@ void SessionLogger::ReviveSession(Time now, Session& session,
                                   tunnel::ConnectionNumber connection_number) {
   SHARDNAT_CHECK(session.has_ended);
   const Tick tick = table_.clock().ToTick(now);
+  const bool was_end_logged = session.is_end_logged;
   table_.SetIdleState(session, IdleState::kCurrent);
   table_.SetEnded(session, false);
   session.last_packet_tick = std::max(tick, table_.lifetimes().GetLastPacketTick(session));
@@ -141,6 +150,9 @@ void SessionLogger::ReviveSession(Time now, Session& session,
   ReachabilityChecks::RecordContact(tick, session);
   table_.UpdateTimer(session);
   RaiseConnectionNumber(now, session, connection_number);
+  if (!was_end_logged) return;
+  table_.flow_reporter().ReportRevival(now, session, /*is_owner=*/true,
+                                       uncommitted_numbers_.back().log_index);
 }
 
 void SessionLogger::RaiseConnectionNumber(Time now, Session& session,
@@ -163,7 +175,13 @@ void SessionLogger::RevokeUncommittedDeletes(Time now) {
     Session& session = *table_.GetSession(change.id);
     session.status = SessionStatus::kRestoring;
     MarkEnded(now, session);
-    uncommitted_creates_.push_back({LogRecord(table_.DescribeSession(now, session)), change.id});
+    // The session has still ended at the time of its Delete.
+    std::optional<EndStamp> stamp = change.stamp;
+    if (session.is_end_logged) stamp.reset();
+    if (stamp) session.is_end_logged = true;
+    const uint64_t log_index = LogRecord(table_.DescribeSession(now, session), stamp);
+    uncommitted_creates_.push_back({log_index, change.id});
+    if (stamp) table_.ReportEnd(now, session, *stamp, log_index);
   }
 }
 
@@ -205,6 +223,7 @@ void SessionLogger::HandleCommit(Time now, uint64_t commit_index) {
   checkpoints_.HandleCommit(commit_index);
   CommitNumbers(now, commit_index);
   CommitCreates(now, commit_index);
+  table_.flow_reporter().HandleCommit(commit_index);
   CommitDeletes(now, commit_index);
 }
 
@@ -245,8 +264,9 @@ void SessionLogger::CommitDeletes(Time now, uint64_t commit_index) {
   const PrefetchBatch<SessionId> ids = ListCommittedIds(uncommitted_deletes_, commit_index);
   table_.PrefetchRemovals(ids);
   for (const SessionId id : ids) {
+    const std::optional<EndStamp> stamp = uncommitted_deletes_.front().stamp;
     uncommitted_deletes_.pop_front();
-    table_.RemoveSession(now, *table_.GetSession(id));
+    table_.RemoveSession(now, *table_.GetSession(id), stamp);
   }
 }
 

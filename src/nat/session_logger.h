@@ -20,6 +20,7 @@ class SessionLogger {
   struct UncommittedChange {
     uint64_t log_index;
     SessionId id;
+    std::optional<EndStamp> stamp;  // Of a Delete.
   };
 
   SessionLogger(SessionTable& table, SessionDelegate& delegate, Random random);
@@ -41,7 +42,7 @@ class SessionLogger {
   PortRefusal CheckCreate(const packet::FlowKey& flow, VmId vm) const;
   // Logs the Delete of the live `session`. The commit removes it and quarantines its port.
   // A session that has ended keeps its reason.
-  void Delete(Session& session, EndReason reason = EndReason::kClosed);
+  void Delete(Time now, Session& session, EndReason reason = EndReason::kClosed);
   // Deletes the live `session`, or sets Session::has_ended while its port must stay bound. Returns
   // the index of the record, or 0 if it has logged none.
   uint64_t EndSession(Time now, Session& session, EndReason reason = EndReason::kClosed);
@@ -78,9 +79,11 @@ class SessionLogger {
     tunnel::ConnectionNumber connection_number;
   };
 
-  uint64_t LogRecord(const auto& record) {
-    std::array<uint8_t, kMaxEncodedRecordSize> buffer;
-    return delegate_.AppendRecord({buffer.data(), EncodeRecord(record, buffer)});
+  uint64_t LogRecord(const auto& record, std::optional<EndStamp> stamp = std::nullopt) {
+    std::array<uint8_t, 2 * kMaxEncodedRecordSize> buffer;
+    size_t size = stamp ? EncodeRecord(EncodeEndStamp(*stamp), buffer) : 0;
+    size += EncodeRecord(record, MutableBytes(buffer).subspan(size));
+    return delegate_.AppendRecord({buffer.data(), size});
   }
   UpdateRecord DescribeUpdate(Time now, const Session& session) const;
   void MarkEnded(Time now, Session& session);

@@ -86,7 +86,7 @@ TEST_F(SessionReplicaTest, CreateAndDeleteTakeEffectAtCommit) {
   EXPECT_EQ(owner_->confirmed_count, 1);
   EXPECT_EQ(buddy_->table().FindByPublicEndpoint(session.GetPublicEndpoint())->vm, VmId{5});
 
-  owner_->logger().Delete(session);
+  owner_->logger().Delete(now_, session);
   owner_->RunTimers(now_ += 1h);
   EXPECT_EQ(owner_->table().ports().GetTenantUsage(TenantId{1}), (TenantUsage{.bound_count = 1}));
   ReplicateLog();
@@ -265,7 +265,7 @@ TEST_F(SessionReplicaTest, OneCheckpointCoversThePacketsOfAnInterval) {
 
 TEST_F(SessionReplicaTest, UncommittedChangesBecomeUnconfirmedUntilCommitOrProof) {
   Session& deleted = *FindSession(OpenFlow());
-  owner_->logger().Delete(deleted);
+  owner_->logger().Delete(now_, deleted);
   Session& created = *owner_->logger().Create(now_, MakeExampleFlow(9), VmId{1}).session;
   owner_->StopOwning();
   owner_->StartOwning(now_);
@@ -321,6 +321,7 @@ TEST_F(SessionReplicaTest, ReplicaRefusesInvalidRecords) {
 }
 
 struct EventRecorder : FlowEventSink {
+  int64_t ToUnixMilliseconds(Time time) const override { return time.time_since_epoch() / 1ms; }
   void ReportFlowEvent(Time /*now*/, const FlowEvent& event) override {
     kinds.push_back(event.kind);
     last_age = event.age;
@@ -367,7 +368,7 @@ TEST_F(SessionReplicaTest, AppliedSessionIsPendingUntilItsCommitOrATakeover) {
   EXPECT_EQ(get_status(1), SessionStatus::kPending);
 
   owner_->CommitLog(now_);
-  owner_->logger().Delete(*FindSession(flows[1]));
+  owner_->logger().Delete(now_, *FindSession(flows[1]));
   ASSERT_TRUE(buddy_->applier().ApplyRecord(now_, owner_->unsent_records.back(), 4).ok());
   EXPECT_EQ(buddy_->table().FindByFlow(flows[1]), nullptr);
   EXPECT_EQ(get_status(2), SessionStatus::kPending);

@@ -93,6 +93,7 @@ absl::StatusOr<Session*> SessionTable::RestoreSession(Time now, const Session& s
   session->is_expiring = saved.is_expiring;
   session->is_number_uncommitted = saved.is_number_uncommitted;
   SetEnded(*session, saved.has_ended);
+  session->is_end_logged = saved.has_ended && saved.is_end_logged;
   SessionPublisher::RestoreCommitTime(now, saved, *session);
   UpdateTimer(*session);
   PublishSession(*session);
@@ -115,6 +116,7 @@ void SessionTable::SetEnded(Session& session, bool has_ended) {
   if (session.has_ended == has_ended) return;
   const bool was_counted = session.IsCounted();
   pool().SetEnded(session, has_ended);
+  if (!has_ended) session.is_end_logged = false;
   UpdateCount(session, was_counted);
 }
 
@@ -148,14 +150,17 @@ void SessionTable::ApplyProgress(Time now, Session& session, const FlowProgress&
   lifetimes_.ApplyProgress(now, session, progress);
   UpdateCount(session, was_counted);
   SetEnded(session, progress.has_ended != 0);
+  if (progress.has_ended == FlowProgress::kEndIsLogged) session.is_end_logged = true;
   if (session.has_ended) SetEndReason(session, progress.end_reason);
   session.is_number_uncommitted = progress.is_number_uncommitted != 0;
   pool().SetConnectionNumber(session, progress.connection_number);
 }
 
-void SessionTable::RemoveSession(Time now, Session& session) {
-  flow_reporter_.ReportEvent(now, FlowEvent::Kind::kDeleted, session, is_owned_,
-                             GetEndReason(session));
+void SessionTable::RemoveSession(Time now, Session& session, std::optional<EndStamp> stamp,
+                                 uint64_t position) {
+  flow_reporter_.ReportEnd(
+      now, session.is_end_logged ? FlowEvent::Kind::kReleased : FlowEvent::Kind::kDeleted, session,
+      is_owned_, GetEndReason(session), stamp, position);
   SetEndReason(session, EndReason::kClosed);
   const SessionId id = GetId(session);
   const Session removed = session;

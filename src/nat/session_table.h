@@ -81,8 +81,14 @@ class SessionTable : public SessionStore {
   // Sets a timer that is no later than the session's expiry, the announcement of that or its next
   // reachability check. Packets do not move it.
   void UpdateTimer(Session& session);
-  // Quarantines the session's port and reports its end to the flow log.
-  void RemoveSession(Time now, Session& session);
+  // Quarantines the session's port and reports that to the flow log, at the commit of `position`.
+  void RemoveSession(Time now, Session& session, std::optional<EndStamp> stamp,
+                     uint64_t position = 0);
+  // Reports the end of a session that keeps its port, at the commit of `position`.
+  void ReportEnd(Time now, const Session& session, EndStamp stamp, uint64_t position) {
+    flow_reporter_.ReportEnd(now, FlowEvent::Kind::kEnded, session, is_owned_,
+                             GetEndReason(session), stamp, position);
+  }
 
   // Quarantines every port of the empty table, whose addresses an earlier table has used. Their
   // remote endpoints are unknown, so it lasts for Settings::port_quarantine_same_remote.

@@ -52,6 +52,7 @@ class SnapshotModel : public FlowEventSink {
     EXPECT_GT(deleted_count_, usage.total_count);
   }
 
+  int64_t ToUnixMilliseconds(Time time) const override { return time.time_since_epoch() / 1ms; }
   void ReportFlowEvent(Time /*now*/, const FlowEvent& event) override {
     deleted_count_ += event.is_owner && event.kind == FlowEvent::Kind::kDeleted;
   }
@@ -104,7 +105,7 @@ class SnapshotModel : public FlowEventSink {
         MakeExampleFlow(number, number % 2, {.port = static_cast<uint16_t>(number % 3)});
     if (Session* session = owner_->table().FindByFlow(flow)) {
       if (session->status != SessionStatus::kLive) return;
-      if (random_.DrawBelow(2) == 0) return owner_->logger().Delete(*session);
+      if (random_.DrawBelow(2) == 0) return owner_->logger().Delete(now_, *session);
       return owner_->tracker().TrackPacket(
           now_, *session, packet::ParsePacket(packet::BuildPacket({})), Direction::kOutbound);
     }

@@ -27,6 +27,33 @@ absl::StatusOr<flowlog::HistoryScan> ScanShard(OperatorClient& client, const std
   return flowlog::ParseHistoryScan(reply);
 }
 
+struct ShardScans {
+  std::vector<flowlog::HistoryScan> scans;
+  NodeReplies failures;
+};
+
+absl::StatusOr<ShardScans> ScanShards(OperatorClient& client,
+                                      const flowlog::HistoryRequest& request) {
+  const std::vector<std::string> shards = client.ListKnownNodes("shard-");
+  const json body = ToJson(request);
+  std::mutex mutex;
+  ShardScans result;
+  RETURN_IF_ERROR(os::RunInParallel(
+      shards.size(),
+      [&](size_t index) {
+        absl::StatusOr<flowlog::HistoryScan> scan = ScanShard(client, shards[index], body);
+        const std::lock_guard lock(mutex);
+        if (scan.ok()) {
+          result.scans.push_back(*std::move(scan));
+        } else {
+          result.failures.emplace(shards[index], scan.status());
+        }
+        return absl::OkStatus();
+      },
+      shards.size()));
+  return result;
+}
+
 }  // namespace
 
 std::string ToString(const flowlog::HistoryCursor& cursor) {
@@ -75,28 +102,17 @@ absl::StatusOr<SessionHistoryPage> FetchHistoryPage(OperatorClient& client,
                                                     const flowlog::HistoryFilter& filter,
                                                     const flowlog::HistoryCursor& cursor,
                                                     size_t limit) {
-  const std::vector<std::string> shards = client.ListKnownNodes("shard-");
-  const json body = ToJson(flowlog::HistoryRequest{filter, cursor, limit});
-  std::mutex mutex;
-  std::vector<flowlog::HistoryScan> scans;
-  NodeReplies failures;
-  RETURN_IF_ERROR(os::RunInParallel(
-      shards.size(),
-      [&](size_t index) {
-        absl::StatusOr<flowlog::HistoryScan> scan = ScanShard(client, shards[index], body);
-        const std::lock_guard lock(mutex);
-        if (scan.ok()) {
-          scans.push_back(*std::move(scan));
-        } else {
-          failures.emplace(shards[index], scan.status());
-        }
-        return absl::OkStatus();
-      },
-      shards.size()));
+  flowlog::HistoryRequest request{filter, cursor, limit};
+  ASSIGN_OR_RETURN(ShardScans result, ScanShards(client, request));
+  if (std::ranges::any_of(result.scans, &flowlog::HistoryScan::needs_margin)) {
+    request.has_margin = true;
+    ASSIGN_OR_RETURN(result, ScanShards(client, request));
+  }
+  const auto& [scans, failures] = result;
   std::vector<std::string> errors;
   for (const auto& [shard, failure] : client.OmitRetiredShards(failures))
     errors.emplace_back(failure.status().message());
-  SessionHistoryPage page{MergeScans(scans, filter, cursor, limit)};
+  SessionHistoryPage page{MergeScans(scans, request)};
   // Two shards log each session.
   if (errors.size() > 1 || scans.empty()) {
     page.completeness = MakeError(absl::StatusCode::kUnavailable, "the history is incomplete: {}",

@@ -46,6 +46,7 @@ json MakeSessionQuery(const slice::SessionFilter& filter) {
   if (filter.remote_address) body["remote"] = ToString(*filter.remote_address);
   if (filter.remote_port) body["port"] = *filter.remote_port;
   if (filter.public_endpoint) body["public"] = ToString(*filter.public_endpoint);
+  if (filter.includes_ended) body["includes_ended"] = true;
   return body;
 }
 

@@ -41,21 +41,36 @@ bool IsSameSession(const json& binding, const json& reply) {
          kMaxStartTimeError;
 }
 
-// A shard that gave up its replica before the deletion has no record of it. A replaced buddy of
-// release 0.6.0 or earlier has also logged deletions that the owner then revoked. Those releases
-// logged no end reason, so a deletion without one must follow the last report by kMaxClockSkew.
+// A shard that gave up its replica before the end has no record of it.
+//
+// Releases up to 0.6.0 logged no end reason, and their replaced buddies also logged deletions that
+// the owner then revoked, at any later time. The owner reported the session again instead. So such
+// a deletion counts only if no log ends with a report, or if a second log confirms it.
 json FindEndTime(const json& binding, const NodeReplies& replies) {
-  flowlog::WallTime end_time;
+  std::optional<flowlog::WallTime> committed_time;
+  std::vector<flowlog::WallTime> uncertain_times;
   flowlog::WallTime active_time;
-  bool is_committed = false;
   for (const auto& [shard, reply] : replies) {
     if (!reply.ok() || !IsSameSession(binding, *reply)) continue;
-    end_time = std::max(end_time, ReadTime(*reply, "end_time"));
     active_time = std::max(active_time, ReadTime(*reply, "active_time"));
-    is_committed |= reply->value("end_reason", "unknown") != "unknown";
+    const flowlog::WallTime time = ReadTime(*reply, "end_time");
+    if (time == flowlog::WallTime()) continue;
+    if (reply->value("end_reason", "unknown") == "unknown") {
+      uncertain_times.push_back(time);
+    } else {
+      committed_time = std::min(committed_time.value_or(time), time);
+    }
   }
-  if (!is_committed) active_time += kMaxClockSkew;
-  return end_time > active_time ? json(flowlog::FormatWallTime(end_time)) : json();
+  if (committed_time) return flowlog::FormatWallTime(*committed_time);
+  if (uncertain_times.empty()) return {};
+  const flowlog::WallTime time = std::ranges::max(uncertain_times);
+  const auto is_confirmation = [&](flowlog::WallTime other) {
+    return time - other <= kMaxClockSkew;
+  };
+  const bool is_certain = active_time == flowlog::WallTime() ||
+                          (time > active_time + kMaxClockSkew &&
+                           std::ranges::count_if(uncertain_times, is_confirmation) > 1);
+  return is_certain ? json(flowlog::FormatWallTime(time)) : json();
 }
 
 }  // namespace
@@ -120,18 +135,19 @@ json MergeReplies(Endpoint public_endpoint, const NodeReplies& replies) {
 json FindCurrentBinding(OperatorClient& client, Endpoint public_endpoint) {
   json answer = MakeAnswer(public_endpoint, GetName(Verdict::kUnbound));
   const auto errors =
-      ListSessions(client, {.public_endpoint = public_endpoint}, [&](const json& session) {
-        for (const char* key : {"tenant", "vm", "protocol", "remote"})
-          answer[key] = session.at(key);
-        if (const auto inside = ParseEndpoint(session.at("inside").get<std::string>());
-            inside.ok()) {
-          answer.update(
-              {{"inside_address", ToString(inside->address)}, {"inside_port", inside->port}});
-        }
-        answer["result"] = GetName(Verdict::kBound);
-        answer["start_time"] = flowlog::FormatWallTime(flowlog::ReadWallClock() -
-                                                       session.at("age_s").get<int64_t>() * 1s);
-      });
+      ListSessions(client, {.public_endpoint = public_endpoint, .includes_ended = true},
+                   [&](const json& session) {
+                     for (const char* key : {"tenant", "vm", "protocol", "remote"})
+                       answer[key] = session.at(key);
+                     if (const auto inside = ParseEndpoint(session.at("inside").get<std::string>());
+                         inside.ok()) {
+                       answer.update({{"inside_address", ToString(inside->address)},
+                                      {"inside_port", inside->port}});
+                     }
+                     answer["result"] = GetName(Verdict::kBound);
+                     answer["start_time"] = flowlog::FormatWallTime(
+                         flowlog::ReadWallClock() - session.at("age_s").get<int64_t>() * 1s);
+                   });
   return errors.empty() ? answer : MakeAnswer(public_endpoint, "unknown", errors);
 }
 

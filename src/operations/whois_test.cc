@@ -1,6 +1,5 @@
 #include "operations/whois.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace shardnat::operations {
@@ -38,8 +37,17 @@ TEST(MergeRepliesTest, TakesTheEndFromTheReplicaThatSawIt) {
   const json end_time = FormatTime("20.000");
   ExpectEndTimeInEitherOrder(MakeReply({}), MakeReply(end_time), end_time);
   ExpectEndTimeInEitherOrder(MakeReply({}, FormatTime("19.900")), MakeReply(end_time), end_time);
-  ExpectEndTimeInEitherOrder(MakeReply({}, FormatTime("10.000")), MakeOldDeletionReply(end_time),
-                             end_time);
+  ExpectEndTimeInEitherOrder(MakeReply({}), MakeOldDeletionReply(end_time), end_time);
+  // A replica reports an ended session for as long as that keeps its port.
+  ExpectEndTimeInEitherOrder(MakeReply({}, FormatTime("30.000")), MakeReply(end_time), end_time);
+}
+
+TEST(MergeRepliesTest, TakesADeletionWithoutAReasonThatTwoLogsHave) {
+  const json end_time = FormatTime("20.000");
+  const json answer = MergeReplies({}, {{"shard-0", MakeReply({}, FormatTime("10.000"))},
+                                        {"shard-1", MakeOldDeletionReply(FormatTime("19.990"))},
+                                        {"shard-2", MakeOldDeletionReply(end_time)}});
+  EXPECT_EQ(answer.at("end_time"), end_time);
 }
 
 TEST(MergeRepliesTest, IgnoresADeletionThatTheOwnerHasRevoked) {
@@ -49,12 +57,12 @@ TEST(MergeRepliesTest, IgnoresADeletionThatTheOwnerHasRevoked) {
   ExpectEndTimeInEitherOrder(revoked, MakeReply(FormatTime("50.000")), FormatTime("50.000"));
 }
 
-// A known issue: a buddy of release 0.6.0 logged a queued deletion with the time after its pause.
+// A buddy of release 0.6.0 logged a queued deletion with the time after its pause.
 TEST(MergeRepliesTest, IgnoresARevokedDeletionThatAPausedBuddyLogsLate) {
   const json answer = MergeReplies({}, {{"shard-0", MakeReply({}, FormatTime("20.100"))},
                                         {"shard-1", MakeOldDeletionReply(FormatTime("23.500"))}});
   ASSERT_EQ(answer.at("result"), "bound");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answer.at("end_time").is_null()), "end_time");
+  EXPECT_TRUE(answer.at("end_time").is_null());
 }
 
 TEST(MergeRepliesTest, IgnoresTheEndOfAnotherSession) {

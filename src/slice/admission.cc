@@ -165,7 +165,7 @@ void Admission::DisplaceSession(Time now, nat::Session& session, nat::EndReason 
                                    release_time + context_.settings.nat.port_quarantine_same_remote,
                                    log_);
   }
-  logger_.Delete(session, reason);
+  logger_.Delete(now, session, reason);
 }
 
 void Admission::ReplaceEndedSession(Time now, const TransitPacket& packet, nat::Session& session) {

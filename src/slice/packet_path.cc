@@ -84,9 +84,13 @@ void PacketPath::ChangeSession(Time now, const TransitPacket& packet, nat::Sessi
     case SessionChange::kDisplace:
       admission_.DisplaceSession(now, session, nat::EndReason::kVmDetached);
       break;
-    case SessionChange::kEnd:
-      logger_.EndSession(now, session);
+    case SessionChange::kEnd: {
+      const bool is_closed =
+          packet.header.marks.is_previous_closed || session.idle_state != nat::IdleState::kDormant;
+      const auto reason = is_closed ? nat::EndReason::kClosed : nat::EndReason::kIdleTimeout;
+      logger_.EndSession(now, session, reason);
       break;
+    }
   }
   if (session.CanTranslate()) tracker_.AdoptIfOutdated(now, session);
 }

@@ -38,7 +38,9 @@ SessionPage ReadSessionPage(Time now, const nat::SessionTable& table, const Sess
                             nat::SessionId cursor) {
   SessionPage page;
   const auto add_if_match = [&](const nat::Session* session) {
-    if (IsMatch(filter, session)) page.sessions.push_back(DescribeSession(now, table, *session));
+    if (IsMatch(filter, session) && (filter.includes_ended || !session->has_ended)) {
+      page.sessions.push_back(DescribeSession(now, table, *session));
+    }
   };
   if (filter.public_endpoint) {
     add_if_match(table.FindByPublicEndpoint(*filter.public_endpoint));

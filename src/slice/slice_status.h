@@ -59,6 +59,7 @@ struct SessionFilter {
   std::optional<Ipv4Address> remote_address;
   std::optional<Endpoint> public_endpoint;
   std::optional<uint16_t> remote_port;
+  bool includes_ended = false;  // Also the sessions that only keep their port.
 };
 
 struct SessionPage {

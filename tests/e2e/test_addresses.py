@@ -81,6 +81,7 @@ def test_addresses_survive_a_crash_and_the_removal_of_their_shard(start_cluster,
     cluster.run("shard", "drain", owner, "--wait")
     flows = traffic.open_flows(40, interval_s=0.05, vms=["vm-1-0"])
     open_second = math.ceil(time.time())
+    wait_until(lambda: time.time() > open_second + 1, "a whole second of the flow has passed")
     cluster.run("shard", "remove", owner, "--wait")
     cluster.stop_node(owner)
 
@@ -91,8 +92,7 @@ def test_addresses_survive_a_crash_and_the_removal_of_their_shard(start_cluster,
     traffic.audit_flows()
     assert get_addresses(flows) == {address}
     endpoint = "{}:{}".format(*flows[0].public_endpoint)
-    wait_until(lambda: time.time() > open_second + 1, "a whole second of the flow has passed")
-    for options in ([], ["--at", int(time.time()) - 1]):
+    for options in ([], ["--at", open_second], ["--at", int(time.time()) - 1]):
         assert cluster.run_json("session", "whois", endpoint, *options)["vm"] == 1000
 
 

@@ -11,8 +11,8 @@ using nlohmann::json;
 
 json DescribeBinding(const flowlog::BindingRecord& binding) {
   const packet::FlowKey& flow = binding.flow;
-  const auto format_time_of = [&](flowlog::EventKind kind) {
-    return binding.kind == kind ? json(flowlog::FormatWallTime(binding.time)) : json();
+  const auto format_time_if = [&](bool is_known) {
+    return is_known ? json(flowlog::FormatWallTime(binding.time)) : json();
   };
   return {{"tenant", flow.tenant},
           {"vm", binding.vm},
@@ -21,9 +21,9 @@ json DescribeBinding(const flowlog::BindingRecord& binding) {
           {"inside_port", flow.inside.port},
           {"remote", flow.remote == Endpoint{} ? json() : json(ToString(flow.remote))},
           {"start_time", flowlog::FormatWallTime(binding.start_time)},
-          {"end_time", format_time_of(flowlog::EventKind::kDeleted)},
+          {"end_time", format_time_if(IsSessionEnd(binding.kind))},
           {"end_reason", GetName(binding.end_reason)},
-          {"active_time", format_time_of(flowlog::EventKind::kActive)}};
+          {"active_time", format_time_if(binding.kind == flowlog::EventKind::kActive)}};
 }
 
 }  // namespace
@@ -42,13 +42,12 @@ void AddFlowLogHandlers(Server& server, server::ShardServer& node, const DiskRea
         reply["result"] = GetName(attribution.verdict);
         return reply;
       }));
-  server.AddCallHandler("/v1/history",
-                        readers.LimitHandler([&node](const json& body) -> absl::StatusOr<json> {
-                          const auto [filter, cursor, limit] = flowlog::ParseHistoryRequest(body);
-                          ASSIGN_OR_RETURN(const flowlog::HistoryScan scan,
-                                           node.GetFlowLog().ScanHistory(filter, cursor, limit));
-                          return ToJson(scan);
-                        }));
+  server.AddCallHandler(
+      "/v1/history", readers.LimitHandler([&node](const json& body) -> absl::StatusOr<json> {
+        ASSIGN_OR_RETURN(const flowlog::HistoryScan scan,
+                         node.GetFlowLog().ScanHistory(flowlog::ParseHistoryRequest(body)));
+        return ToJson(scan);
+      }));
 }
 
 }  // namespace shardnat::admin

@@ -32,6 +32,7 @@ absl::StatusOr<slice::SessionFilter> ParseFilter(const json& body) {
   if (body.contains("public")) {
     RETURN_IF_ERROR(ParseField(body.at("public"), ParseEndpoint, filter.public_endpoint));
   }
+  filter.includes_ended = body.value("includes_ended", false);
   return filter;
 }
 

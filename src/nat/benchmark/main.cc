@@ -40,7 +40,7 @@ struct LoadedSlice {
       sessions.push_back(owner.logger().Create(now, flow, VmId{vm}).session);
     }
     for (; sessions.size() > kSessionCount; sessions.pop_front())
-      owner.logger().Delete(*sessions.front());
+      owner.logger().Delete(now, *sessions.front());
     owner.SendRecords(now, buddy);
     owner.CommitLog(now);
     now += kBatchInterval;
