@@ -64,12 +64,14 @@ std::optional<replication::ReplicaStatus> Cluster::GetReplicaStatus(Node shard,
 
 std::vector<slice::SessionInfo> Cluster::ListSessions(Node shard, SliceId slice,
                                                       const slice::SessionFilter& filter) const {
+  slice::SessionFilter table_filter = filter;
+  table_filter.includes_ended = true;  // The checkers follow the ports.
   std::vector<slice::SessionInfo> sessions;
   const slice::Slice* replica = FindSlice(shard, slice);
   if (replica == nullptr) return sessions;
   for (std::optional<nat::SessionId> cursor = 0; cursor;) {
     const slice::SessionPage page =
-        replica->ListSessions(GetSliceWorker(shard, slice).ReadClock(), filter, *cursor);
+        replica->ListSessions(GetSliceWorker(shard, slice).ReadClock(), table_filter, *cursor);
     sessions.insert(sessions.end(), page.sessions.begin(), page.sessions.end());
     cursor = page.next_cursor;
   }
