@@ -19,7 +19,7 @@ Only a host reports a close, 10 s later. Model testers of operations, devices an
 
 ## What stays open
 
-- A worker that gets a detach and the next attach as one change does not see the detach. That takes a lost watch. The VM's record would have to keep the counter of its last detach.
+- A worker that gets a detach and the next attach as one change does not see the detach. A lost watch can cause that. The VM's record would have to keep the counter of its last detach.
 - After a host's reboot nobody has the sequence numbers of its idle connections. A probe with wrong numbers draws a RST from a NAT in a live VM ([socket probes](socket-probes.md)),
   and the server still has its socket, so no answer tells a restarted guest from a restored one. `vm detach` does.
 - A RST that the guest sends while a move replaces its device reaches no host. That connection is half-open, and ends at the server's next segment.

@@ -46,11 +46,13 @@ def test_move_to_a_host_without_room_reports_the_lost_entries(start_cluster):
     assert result.returncode == 1 and f"{lost_count} of them exceed" in result.stderr
 
 
-def test_second_attach_of_a_busy_vm_leaves_room_for_new_connections(start_cluster):
+def test_second_attach_of_a_busy_vm_leaves_room_for_new_connections(start_cluster, cleanup):
     cluster = start_cluster(shards=2, tenants=1, settings=SMALL_TABLE)
-    add_udp_entries(cluster, VM, "host-0", 450)
-    attach_vm_again(cluster)
-    connect_pair(cluster)
+    guest = taps.add_tap_guest(cluster, cleanup, 7)
+    taps.attach_guest(cluster, 7)
+    add_udp_entries(cluster, guest, "host-0", 450)
+    taps.attach_guest(cluster, 7, "--local-prefix=10.0.0.0/24")
+    taps.connect_pair(cluster, guest)
     assert count_entries(cluster, "host-0") == 451
 
 
