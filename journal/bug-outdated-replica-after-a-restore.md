@@ -12,8 +12,10 @@ answers, it first reads etcd, and takes over only if the id is the same. The rea
 
 **Rejected.** Waiting for every witness after a restore. The procedure allows stopped shards, and each would block all takeovers until its forced removal.
 
+**What failed.** The first version took the id whenever the link to the owner was up. After a short pause it still is, so the buddy adopted the new id. Now only a message of the owner counts.
+
 **Cost.** A takeover without any witness needs one more request. After a restore it waits for a second shard.
 
-**What stays.** The fork remains possible if etcd keeps its id, as a copied data directory does, or if the only witnesses that answer are outdated too.
+**What stays.** The fork remains possible if etcd keeps its id, as a copied data directory does, or if the only witnesses that answer are outdated too (`RestartAndStoreLossTest.OutdatedWitnessAllowsNoTakeover`).
 
 **Tests.** `StoreLossTest.ReplacedBuddyThatReachesOnlyTheRestoredStoreDoesNotTakeOver`.

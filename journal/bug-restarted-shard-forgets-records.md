@@ -40,4 +40,4 @@ A copy of 0.7.0 has no reservations, so they are derived from the VM records tha
 
 **What stays.** If no shard and no API instance survives, a backup has the old tokens and rules. A branch between maps that 0.7.0 wrote shows only in the slice ids.
 
-**Tests.** `test_saved_records.py`, `SeedTest`, `RestartAndStoreLossTest`.
+**Tests.** `test_saved_records.py`, `SeedTest`, `ShardSaverTest`, `RestartAndStoreLossTest`.

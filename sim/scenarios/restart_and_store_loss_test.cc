@@ -1,4 +1,6 @@
-// Shards' processes restart while etcd is down, and etcd then returns without its data.
+// Shards restart or are cut off while etcd is down, and etcd then returns without its data.
+
+#include <gtest/gtest-spi.h>
 
 #include "sim/scenarios/ownership_scenario.h"
 
@@ -27,6 +29,29 @@ TEST(RestartAndStoreLossTest, RestartedShardsWriteEveryRecordBack) {
   EXPECT_TRUE(sim.WaitUntilHealthy());
   sim.ConnectFlows(20);
   sim.AuditAllFlows();
+}
+
+// B and C are cut off before D replaces B. Only they reach the restored store. A known issue.
+TEST(RestartAndStoreLossTest, OutdatedWitnessAllowsNoTakeover) {
+  OwnershipScenario sim({.shard_count = 5});
+  const store::MemoryStore backup = sim.store().TakeBackup();
+  const std::vector<Node> current_shards = {kShardA, kShardD, Node::Shard(4)};
+  const auto cut_outdated_shards = [&] {
+    for (const Node shard : current_shards) sim.CutLinks({kShardB, kShardC}, {shard});
+  };
+  cut_outdated_shards();
+  sim.IsolateFromStore({kShardB, kShardC});
+  const auto is_replaced = [&] { return sim.GetBuddy(sim.kSlice) != kShardB; };
+  ASSERT_TRUE(sim.RunUntil(is_replaced, 5s));
+  sim.RunFor(1s);
+
+  sim.network().RemoveAllRules();
+  cut_outdated_shards();
+  for (const Node shard : current_shards) sim.IsolateFromStore({shard});
+  sim.replica_checker().StartStoreRepair();
+  sim.store().RestoreBackup(backup);
+  const bool has_taken_over = sim.RunUntil([&] { return sim.GetOwner(sim.kSlice) == kShardB; }, 3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_taken_over), "has_taken_over");
 }
 
 }  // namespace

@@ -57,7 +57,8 @@ def test_interrupted_addition_blocks_nothing_and_can_be_repeated(start_cluster, 
     problems = cluster.wait_until_healthy()["problems"]
     assert "address_add_incomplete" in {problem["kind"] for problem in problems}
     cluster.run("session", "list")
-    for method, path in (("GET", "/v1/sessions"), ("DELETE", "/v1/sessions?tenant=1")):
+    for method, path in (("GET", "/v1/sessions"), ("DELETE", "/v1/sessions?tenant=1"),
+                         ("GET", "/v1/usage")):
         assert api.send_request(method, path)[0] == 200
 
     cluster.run("address", "add", PREFIX, "--dedicated", timeout_s=30)
