@@ -44,10 +44,20 @@ An API instance of 0.7.0 ignores the ledger. A lagging client that reads a late 
 
 - The first plan pinned lazily: a holder would keep a version if its replacement arrived late. A reader then cannot tell "equal to the hour's table" from "kept on a silent shard".
 - The model test failed one seed of 30, wrongly: a clock had put counts into the minute that was about to begin, where they belong.
+- `measure_commands.py usage` added 47,000 old files after a seal, and the next page timed out, probably in pinning them all as late files. It now starts a new cluster.
+  The same would follow if a whole history first appeared after the first seal, and a cursor of 0.7.0 that had read it would get it again.
 
 ## Cost
 
 One listing of all files and one etcd write for each minute that is read, and a fetch of the ledger for each page. The commands that read usage now write to etcd. Each ended process leaves up to an hour of pinned minutes.
+
+`measure_commands.py usage`, on 3 vCPUs of a busy machine and just after the shard's start, so while it may have been verifying. The figures of 0.7.0 are from an earlier run, so the difference includes noise.
+
+| Worst run | 0.7.0 | Now |
+|---|---|---|
+| A month from one shard's files, cached and from disk | 0.14 s, 0.27 s | 0.12 s, 0.44 s |
+| A month from 64 shards' files | 2.5 s | 3.3 s |
+| A minute through the cursor, 1 and 64 shards | 0.65 s, 1.95 s | 0.88 s, 2.63 s |
 
 ## Tests
 

@@ -6,6 +6,7 @@ import contextlib
 import itertools
 import json
 import os
+import shutil
 import subprocess
 import tempfile
 import time
@@ -77,9 +78,14 @@ def measure_usage(cluster: Cluster) -> None:
     # No member is their source, so no other shard copies them.
     paths = [path.rename(path.with_name(path.name.replace("shard-0", "shard-100")))
              for path in list(directory.iterdir())]
-    cluster.start(shards=2, hosts=1)
-    api = Api(cluster)
     for source_count in (1, 64):
+        # A new cluster, because the ledger would treat the added files as late.
+        if source_count > 1:
+            cluster.stop()
+            shutil.rmtree(cluster.state_directory)
+            (directory / "ledger").unlink()
+        cluster.start(shards=2, hosts=1)
+        api = Api(cluster)
         cluster.crash_node("shard-0")
         for path, source in itertools.product(paths, range(101, 100 + source_count)):
             path.with_name(path.name.replace("shard-100", f"shard-{source}")).hardlink_to(path)
