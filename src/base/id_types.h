@@ -26,6 +26,12 @@ constexpr std::underlying_type_t<Enum> ToNumber(Enum value) {
   return static_cast<std::underlying_type_t<Enum>>(value);
 }
 
+// Found by nlohmann::json, which would write an enum as a signed number.
+template <typename Json>
+void to_json(Json& json, VmId id) {  // NOLINT(readability-identifier-naming)
+  json = ToNumber(id);
+}
+
 // The worker thread that serves `slice` on a shard with `worker_count` workers, in any role.
 constexpr int GetWorkerIndex(SliceId slice, int worker_count) {
   return ToNumber(slice) % worker_count;
