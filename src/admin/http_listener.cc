@@ -22,6 +22,7 @@
 #include <map>
 #include <thread>
 
+#include "absl/strings/match.h"
 #include "absl/strings/str_split.h"
 #include "admin/address.h"
 #include "admin/json.h"
@@ -87,6 +88,17 @@ absl::StatusOr<std::unique_ptr<asio::ssl::context>> CreateTlsContext(const TlsFi
   }
   return MakeInvalidArgument("{} must be a PEM certificate, and {} its unencrypted private key",
                              files.certificate_path.native(), files.key_path.native());
+}
+
+// The authority in a target such as http://HOST/PATH replaces the Host header (RFC 9112, 3.2.2).
+void ApplyAbsoluteTarget(HttpRequest& request) {
+  for (const std::string_view scheme : {"http://", "https://"}) {
+    if (!absl::StartsWithIgnoreCase(request.path, {scheme.data(), scheme.size()})) continue;
+    const std::pair<std::string, std::string> parts =
+        absl::StrSplit(request.path.substr(scheme.size()), absl::MaxSplits('/', 1));
+    request.host = parts.first;
+    request.path = "/" + parts.second;
+  }
 }
 
 // Returns 0 for a Unix socket.
@@ -167,7 +179,7 @@ class HttpListener::Connection : public std::enable_shared_from_this<Connection>
     phase_ = Phase::kUnauthorized;
     parser_.emplace();
     parser_->header_limit(limits_.header_bytes);
-    parser_->body_limit(limits_.body_bytes);
+    parser_->body_limit(UINT64_MAX);  // Until AcceptHeader() has checked the access.
     header_size_ = 0;
     response_ = {};
     keeps_connection_ = false;
@@ -215,20 +227,25 @@ class HttpListener::Connection : public std::enable_shared_from_this<Connection>
                 .host = std::string(header[http::field::host]),
                 .authorization = std::string(header[http::field::authorization]),
                 .content_type = std::string(header[http::field::content_type])};
+    ApplyAbsoluteTarget(request_);
     const auto transfer_encoding = header[http::field::transfer_encoding];
     if (const absl::Status access = listener_.service.check_access(request_); !access.ok()) {
       SendError(GetHttpStatus(access.code()), access);
-    } else if (parser_->content_length().value_or(0) > limits_.body_bytes) {
+      return false;
+    }
+    phase_ = Phase::kAuthorized;
+    parser_->body_limit(limits_.body_bytes);
+    if (parser_->content_length().value_or(0) > limits_.body_bytes) {
       RefuseRequest(http::error::body_limit);
     } else if (header.count(http::field::content_encoding) > 0 ||
                !(transfer_encoding.empty() ||
                  boost::beast::iequals(transfer_encoding, "chunked"))) {
-      SendError(http::status::unsupported_media_type,
-                absl::InvalidArgumentError("the request body must not be compressed"));
+      SendRefusal(http::status::unsupported_media_type,
+                  absl::InvalidArgumentError("the request body must not be compressed"));
     } else {
-      phase_ = Phase::kAuthorized;
+      return true;
     }
-    return phase_ == Phase::kAuthorized;
+    return false;
   }
 
   // RFC 9110, section 10.1.1.
@@ -251,21 +268,37 @@ class HttpListener::Connection : public std::enable_shared_from_this<Connection>
 
   void RefuseRequest(const error_code& error) {
     if (error == http::error::body_limit) {
-      SendError(http::status::payload_too_large,
-                MakeInvalidArgument("the request body exceeds {} bytes", limits_.body_bytes));
+      SendRefusal(http::status::payload_too_large,
+                  MakeInvalidArgument("the request body exceeds {} bytes", limits_.body_bytes));
     } else if (error == http::error::header_limit || error == http::error::buffer_overflow) {
-      SendError(http::status::request_header_fields_too_large,
-                MakeInvalidArgument("the request line and headers exceed {} bytes",
-                                    limits_.header_bytes));
+      SendRefusal(http::status::request_header_fields_too_large,
+                  MakeInvalidArgument("the request line and headers exceed {} bytes",
+                                      limits_.header_bytes));
     } else if (error == http::error::end_of_stream) {
       Close();
     } else {
-      SendError(http::status::bad_request,
-                MakeInvalidArgument("malformed HTTP request: {}", error.message()));
+      SendRefusal(http::status::bad_request,
+                  MakeInvalidArgument("malformed HTTP request: {}", error.message()));
     }
   }
 
-  // The only method that runs on a thread of `handler_pool`.
+  void SendRefusal(http::status status, const absl::Status& error) {
+    if (phase_ != Phase::kAuthorized || !listener_.service.record_refusal) {
+      return SendError(status, error);
+    }
+    phase_ = Phase::kInHandler;
+    timer_.cancel();
+    asio::post(listener_.handler_pool, [self = shared_from_this(), status, error]() mutable {
+      Implementation& listener = self->listener_;
+      listener.service.record_refusal(self->request_, static_cast<int>(status), error);
+      asio::post(listener.io_context, [self = std::move(self), status, error] {
+        self->phase_ = Phase::kAuthorized;
+        self->SendError(status, error);
+      });
+    });
+  }
+
+  // Runs on a thread of `handler_pool`.
   void RunHandler() {
     absl::StatusOr<HttpContent> content;
     try {
@@ -295,6 +328,8 @@ class HttpListener::Connection : public std::enable_shared_from_this<Connection>
 
   void SendResponse(http::status status, HttpContent content) {
     response_.result(status);
+    // HTTP/1.0 keeps a connection only if the response says so.
+    if (keeps_connection_) response_.version(parser_->get().version());
     response_.keep_alive(keeps_connection_);
     if (status != http::status::no_content) {
       response_.set(http::field::content_type, content.type);

@@ -40,6 +40,9 @@ struct HttpService {
   // Is called on several threads at once.
   std::function<absl::StatusOr<HttpContent>(const HttpRequest&)> handle_request;
   std::string authentication_scheme = "Basic";  // Which a response with status 401 asks for.
+  // Optional. Is called instead of handle_request() before the listener refuses the body of a
+  // request that has access.
+  std::function<void(const HttpRequest&, int http_status, const absl::Status&)> record_refusal;
 };
 
 struct HttpLimits {

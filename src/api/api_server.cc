@@ -29,6 +29,18 @@ bool IsPublic(const HttpRequest& request) {
                                      request.path == "/healthz" || request.path == "/readyz");
 }
 
+bool IsMetricsRequest(const HttpRequest& request) {
+  return request.method == "GET" && request.path == "/metrics";
+}
+
+std::string DescribeTarget(const HttpRequest& request) {
+  return fmt::format("{:.16} {:.64}", request.method, request.path);
+}
+
+int GetHttpStatus(const absl::StatusOr<HttpContent>& response) {
+  return response.ok() ? response->status : admin::GetHttpStatusCode(response.status());
+}
+
 // A node's refusal of the API's own credentials says nothing about those of the caller.
 absl::Status TranslateBackendError(const absl::Status& error) {
   const bool concerns_backend = admin::IsCredentialError(error) || absl::IsUnimplemented(error);
@@ -42,7 +54,8 @@ ApiServer::ApiServer(ApiConfig config, std::unique_ptr<operations::OperatorClien
       openapi_text_(admin::FormatJson(DescribeRoutes(), 2)),
       backend_(std::move(client)),
       listener_({std::bind_front(&ApiServer::CheckAccess, this),
-                 std::bind_front(&ApiServer::HandleRequest, this), "Bearer"},
+                 std::bind_front(&ApiServer::HandleRequest, this), "Bearer",
+                 std::bind_front(&ApiServer::RecordRefusal, this)},
                 kLimits) {}
 
 absl::StatusOr<std::unique_ptr<ApiServer>> ApiServer::Start(const ApiConfig& config) {
@@ -70,42 +83,69 @@ ApiServer::Response ApiServer::HandleRequest(const HttpRequest& request) {
     return HttpContent{admin::kJsonContentType,
                        request.path.ends_with(".json") ? openapi_text_ : "{}"};
   }
-  ASSIGN_OR_RETURN(const store::ClusterStatePointer state, backend_.WaitForOwnWrites());
+  const absl::StatusOr<store::ClusterStatePointer> current = backend_.WaitForOwnWrites();
+  ASSIGN_OR_RETURN(const store::ClusterStatePointer state,
+                   current.ok() ? current : backend_.GetState());
   ASSIGN_OR_RETURN(const store::TokenRecord* token, Authenticate(*state, request.authorization));
-  if (request.method == "GET" && request.path == "/metrics") {
-    RETURN_IF_ERROR(CheckScope(*token, kMetricsScope));
-    return HttpContent{metrics::kContentType, metrics_.Format()};
-  }
-  if (const Route* route = FindRoute(request))
-    return HandleOperation(*route, request, *state, *token);
-  return MakeError(absl::StatusCode::kNotFound,
-                   "there is no operation {:.16} {:.64}; see /v1/openapi.json", request.method,
-                   request.path);
+  nlohmann::json entry = CreateAuditEntry(request, *token);
+  Response response =
+      current.ok() ? DispatchRequest(request, *state, *token, entry) : current.status();
+  const absl::Status audit_status =
+      WriteResponseEntry(std::move(entry), GetHttpStatus(response), response.status());
+  // A write that has applied has its first entry, and its caller must learn the result.
+  // The metrics are how an operator learns that the log fails.
+  if (request.method != "GET" || IsMetricsRequest(request)) return response;
+  return audit_status.ok() ? response : audit_status;
 }
 
-ApiServer::Response ApiServer::HandleOperation(const Route& route, const HttpRequest& request,
+void ApiServer::RecordRefusal(const HttpRequest& request, int http_status,
+                              const absl::Status& error) {
+  const absl::StatusOr<store::ClusterStatePointer> state = backend_.GetState();
+  if (IsPublic(request) || !state.ok()) return;
+  if (const auto token = Authenticate(**state, request.authorization); token.ok()) {
+    WriteResponseEntry(CreateAuditEntry(request, **token), http_status, error).IgnoreError();
+  }
+}
+
+nlohmann::json ApiServer::CreateAuditEntry(const HttpRequest& request,
+                                           const store::TokenRecord& token) {
+  const Route* route = FindRoute(request);
+  return {{"request", ++request_count_},
+          {"token", token.name},
+          {"source", ToString(request.source_address)},
+          {"operation", route != nullptr ? std::string(route->name) : DescribeTarget(request)}};
+}
+
+absl::Status ApiServer::WriteResponseEntry(nlohmann::json entry, int http_status,
+                                           const absl::Status& error) {
+  entry.update({{"event", "response"}, {"status", http_status}});
+  if (!error.ok()) entry["error"] = std::string(error.message());
+  return WriteAuditEntry(entry);
+}
+
+ApiServer::Response ApiServer::DispatchRequest(const HttpRequest& request,
                                                const store::ClusterState& state,
-                                               const store::TokenRecord& token) {
+                                               const store::TokenRecord& token,
+                                               nlohmann::json& audit_entry) {
+  if (IsMetricsRequest(request)) {
+    RETURN_IF_ERROR(CheckScope(token, kMetricsScope));
+    return HttpContent{metrics::kContentType, metrics_.Format()};
+  }
+  const Route* route = FindRoute(request);
+  if (route == nullptr) {
+    return MakeError(absl::StatusCode::kNotFound, "there is no operation {}; see /v1/openapi.json",
+                     DescribeTarget(request));
+  }
   const Time start_time = os::ReadClock();
-  nlohmann::json entry = {{"request", ++request_count_},
-                          {"token", token.name},
-                          {"source", ToString(request.source_address)},
-                          {"operation", route.name}};
   Response response;
   try {
-    response = CallRoute(route, request, state, token, entry);
+    response = CallRoute(*route, request, state, token, audit_entry);
   } catch (const nlohmann::json::exception& error) {
     response = MakeError(absl::StatusCode::kInternal, "a node's reply is malformed: {:.300}",
                          error.what());
   }
-  const int http_status =
-      response.ok() ? response->status : admin::GetHttpStatusCode(response.status());
-  entry.update({{"event", "response"}, {"status", http_status}});
-  if (!response.ok()) entry["error"] = std::string(response.status().message());
-  metrics_.RecordRequest(route.name, http_status, os::ReadClock() - start_time);
-  // A write that has applied has its first entry, and its caller must learn the result.
-  const absl::Status audit_status = WriteAuditEntry(entry);
-  return audit_status.ok() || route.method != "GET" ? response : audit_status;
+  metrics_.RecordRequest(route->name, GetHttpStatus(response), os::ReadClock() - start_time);
+  return response;
 }
 
 ApiServer::Response ApiServer::CallRoute(const Route& route, const HttpRequest& request,

@@ -28,9 +28,13 @@ class ApiServer {
 
   absl::Status CheckAccess(const admin::HttpRequest& request);
   Response HandleRequest(const admin::HttpRequest& request);
-  // Writes the audit entries and the metrics of CallRoute().
-  Response HandleOperation(const Route& route, const admin::HttpRequest& request,
-                           const store::ClusterState& state, const store::TokenRecord& token);
+  // Audits a response that the listener sends without HandleRequest().
+  void RecordRefusal(const admin::HttpRequest& request, int http_status, const absl::Status& error);
+  nlohmann::json CreateAuditEntry(const admin::HttpRequest& request,
+                                  const store::TokenRecord& token);
+  absl::Status WriteResponseEntry(nlohmann::json entry, int http_status, const absl::Status& error);
+  Response DispatchRequest(const admin::HttpRequest& request, const store::ClusterState& state,
+                           const store::TokenRecord& token, nlohmann::json& audit_entry);
   // Adds the arguments to `audit_entry`.
   Response CallRoute(const Route& route, const admin::HttpRequest& request,
                      const store::ClusterState& state, const store::TokenRecord& token,
