@@ -69,11 +69,12 @@ TEST_P(OverloadTest, TenantsShareTheCapacityAndTheExcessIsCountedExactly) {
   // Tenant 1 offers three times as many flows as tenant 2.
   const int fair_share = (kCapacityPerIteration - 1) * (1s / kIterationDuration) / 2;
   const int tolerance = fair_share / 5;
-  auto refusal_counts = GetOwnerCore().GetOverloadRefusals();
+  auto refusal_counts = GetOwnerCore().CountTenantRefusals();
   for (const int tenant : {1, 2}) {
     EXPECT_NEAR(CountFlows(tenant, /*is_admitted=*/true, sustained_start_time), fair_share,
                 tolerance);
-    EXPECT_EQ(refusal_counts[specs_[tenant].vm.tenant], CountFlows(tenant, /*is_admitted=*/false));
+    EXPECT_EQ(refusal_counts[specs_[tenant].vm.tenant].Get(slice::Refusal::kOverload),
+              CountFlows(tenant, /*is_admitted=*/false));
   }
   EXPECT_EQ(sim_.cluster().GetCounter(kAllShards, "shard.refused.overload"),
             CountFlows(1, /*is_admitted=*/false) + CountFlows(2, /*is_admitted=*/false));

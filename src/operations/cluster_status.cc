@@ -146,13 +146,17 @@ SliceStatus BuildSliceStatus(const store::SliceRecord& record, std::span<const N
   }
   const json* report = FindReplicaReport(owner, record, "owner");
   if (report == nullptr) {
-    slice.problem = owner.node.report.is_null() ? "owner_down" : "owner_not_serving";
+    slice.problem = owner.node.name.empty()       ? "owner_unlisted"
+                    : owner.node.report.is_null() ? "owner_down"
+                                                  : "owner_not_serving";
     owner.is_session_count_known = false;
     return slice;
   }
   slice.report = *report;
   slice.session_count = report->value("session_count", uint64_t{0});
   slice.closed_seconds = report->value("closed_seconds", 0.0);
+  // Release 0.7.0 lacks this field.
+  slice.has_lost_flows = report->value("loss_closed_seconds", slice.closed_seconds) > 0;
   slice.port_utilization = report->value("port_utilization", 0.0);
   owner.session_count += slice.session_count;
 
@@ -160,7 +164,8 @@ SliceStatus BuildSliceStatus(const store::SliceRecord& record, std::span<const N
   if (protection != "protected") {
     slice.problem = protection;
   } else if (!slice.buddy || FindReplicaReport(shards[*slice.buddy], record, "buddy") == nullptr) {
-    slice.problem = "buddy_down";
+    const bool is_unlisted = slice.buddy && shards[*slice.buddy].node.name.empty();
+    slice.problem = is_unlisted ? "buddy_unlisted" : "buddy_down";
   }
   slice.is_protected = slice.problem.empty();
   if (!report->value("has_lease", false)) {
@@ -223,6 +228,7 @@ void MarkUnknownSliceCounts(ClusterStatus& status) {
 }
 
 ShardState GetShardState(const ShardStatus& shard) {
+  if (shard.node.is_unlisted) return ShardState::kUnknown;
   if (!shard.node.IsReachable()) return ShardState::kDown;
   if (shard.is_drained || !shard.is_member) return ShardState::kDrained;
   return shard.is_draining ? ShardState::kDraining : ShardState::kActive;
@@ -231,12 +237,17 @@ ShardState GetShardState(const ShardStatus& shard) {
 }  // namespace
 
 std::string_view GetName(ShardState state) {
-  constexpr std::array kNames = {"active", "draining", "drained", "down"};
+  constexpr std::array kNames = {"active", "draining", "drained", "down", "unknown"};
   return kNames.at(ToNumber(state));
 }
 
 bool SliceStatus::Contains(Ipv4Address address) const {
   return std::ranges::any_of(prefixes, [&](Ipv4Prefix entry) { return entry.Contains(address); });
+}
+
+bool SliceStatus::AwaitsLease() const {
+  return report.contains("lease_holders") && !report.at("lease_holders").empty() &&
+         (closed_seconds > 0 || report.value("retained_port_count", 0) > 0);
 }
 
 const ShardStatus* ClusterStatus::FindShard(ShardId id) const {
@@ -328,6 +339,22 @@ void ClusterStatus::AddRemainingWork(const ShardStatus& shard, bool is_drain,
   }
 }
 
+std::optional<std::string> ClusterStatus::DescribeAwaitedLeases(
+    const std::function<bool(const SliceStatus&)>& is_selected) const {
+  NodeNames holders;
+  double remaining_seconds = 0;
+  for (const SliceStatus& slice : slices) {
+    if (!slice.AwaitsLease() || !is_selected(slice)) continue;
+    for (const json& holder : slice.report.at("lease_holders")) {
+      holders.insert(holder.value("shard", ""));
+      remaining_seconds = std::max(remaining_seconds, holder.value("remaining_seconds", 0.0));
+    }
+  }
+  if (holders.empty()) return std::nullopt;
+  return fmt::format("{} may still translate for {:.0f} s", FormatNodeNames(holders),
+                     remaining_seconds);
+}
+
 bool ClusterStatus::HasSuccessors() const {
   const auto is_successor = [](const ShardStatus& shard) {
     return shard.state == ShardState::kActive && shard.is_member && !shard.is_evacuating;
@@ -379,7 +406,9 @@ ClusterStatus BuildClusterStatus(const absl::StatusOr<store::ClusterStatePointer
   if (!state.ok()) AddReportedMembership(shards);
   for (auto& [id, shard] : shards) {
     shard.id = id;
-    if (shard.node.name.empty()) shard.node = {.name = ToString(id), .error = "no admin address"};
+    if (shard.node.name.empty()) {
+      shard.node = {.name = ToString(id), .error = "no admin address", .is_unlisted = true};
+    }
     shard.state = GetShardState(shard);
     status.shards.push_back(std::move(shard));
   }

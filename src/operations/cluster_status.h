@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <nlohmann/json.hpp>
 #include <optional>
@@ -30,6 +31,7 @@ struct NodeStatus {
   std::string name;                 // "shard-0", "router-1", "host-2".
   std::string error;                // Why the node did not answer; empty if it did.
   bool is_unauthenticated = false;  // The error concerns a token or certificate, so the node runs.
+  bool is_unlisted = false;         // It has no known admin address, so it was not asked.
   int pid = 0;
   CounterMap counters;  // Summed over its workers, since the start of the process.
   CounterMap drops;     // Likewise, by reason.
@@ -52,7 +54,7 @@ struct NodeStatus {
   MapVersion GetMapVersion() const { return GetField<MapVersion>("map_version"); }
 };
 
-enum class ShardState : uint8_t { kActive, kDraining, kDrained, kDown };
+enum class ShardState : uint8_t { kActive, kDraining, kDrained, kDown, kUnknown };
 std::string_view GetName(ShardState state);
 
 struct ShardStatus {
@@ -79,6 +81,10 @@ struct ShardStatus {
 
   bool HoldsSlices() const { return owned_slice_count + buddy_slice_count > 0; }
   bool IsSafeToStop() const { return are_slice_counts_known && !HoldsSlices(); }
+  // Nothing depends on it, so its silence is no fault.
+  bool IsStoppedAfterDrain() const {
+    return state == ShardState::kDown && is_drained && IsSafeToStop();
+  }
 };
 
 struct SliceStatus {
@@ -97,7 +103,8 @@ struct SliceStatus {
   bool is_protected = false;  // Both replicas are alive and in sync.
   std::string problem;        // Why it is not routed or not protected.
   uint64_t session_count = 0;
-  double closed_seconds = 0;    // For which it still takes no new session after a reset.
+  double closed_seconds = 0;    // For which it still takes no new session.
+  bool has_lost_flows = false;  // Otherwise it is closed only for a former replica's lease.
   double port_utilization = 0;  // The fraction that is bound or in either quarantine.
   nlohmann::json report;        // The owner's whole report of the slice; null without one.
 
@@ -111,6 +118,8 @@ struct SliceStatus {
     return kind != store::SliceKind::kNative && !buddy && !is_in_map;
   }
   bool Contains(Ipv4Address address) const;
+  // Whether it, or some of its ports, must wait for the end of a former replica's lease.
+  bool AwaitsLease() const;
   // Otherwise `session_count` and `port_utilization` are 0, whatever the true values.
   bool AreCountsKnown() const { return !report.is_null(); }
 };
@@ -157,6 +166,9 @@ struct ClusterStatus {
   bool IsInconsistent() const;
   // A drain counts the sessions of the shard's prefix, and an evacuation those that it owns.
   void AddRemainingWork(const ShardStatus& shard, bool is_drain, RemainingWork& work) const;
+  // The leases that the selected slices await, such as "shard-0 may still translate for 9 s".
+  std::optional<std::string> DescribeAwaitedLeases(
+      const std::function<bool(const SliceStatus&)>& is_selected) const;
   // Whether enough shards are active to take both replicas of a leaving shard's slices.
   bool HasSuccessors() const;
   // Returns kUnavailable with the cause if `shard` may hold a slice. A drained or evacuated shard

@@ -246,9 +246,9 @@ TEST_F(ClusterStatusTest, ManyDeadHostsAreOneProblemWithoutTheirLinks) {
   const std::vector<Problem> problems = BuildStatus().problems;
   ASSERT_EQ(problems.size(), 1);
   EXPECT_EQ(problems[0].nodes.size(), 2000);
-  EXPECT_EQ(
-      problems[0].message,
-      "host-0, host-1, host-2 and 1997 more: down (cannot connect); VMs there have no egress");
+  EXPECT_EQ(problems[0].message,
+            "host-0, host-1, host-2 and 1997 more: down (cannot connect); VMs there have no "
+            "egress, unless only the agent is silent");
 }
 
 TEST_F(ClusterStatusTest, LinksAreGroupedByTheirCommonNodeAndMostSpecificState) {

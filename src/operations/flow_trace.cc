@@ -134,6 +134,7 @@ std::optional<std::string> DescribeBlockingNode(const ClusterStatus& cluster, Ip
 struct AttachmentProblem {
   json reason;  // Null if it is not certain that they do not.
   std::string explanation;
+  bool is_local = false;  // The host passes them to the VM's switch.
 };
 
 std::optional<AttachmentProblem> CheckHostPaths(const NodeStatus& host, const NodeStatus& owner) {
@@ -162,6 +163,13 @@ std::optional<AttachmentProblem> CheckAttachment(OperatorClient& client,
   for (const auto& [vm, state] : list.vms) {
     if (!is_source(vm.attachment)) continue;
     if (state == GetName(host::AttachmentState::kAccepted)) {
+      for (const Ipv4Prefix prefix : vm.device.local_prefixes) {
+        if (!prefix.Contains(flow.remote.address)) continue;
+        return AttachmentProblem{
+            .explanation = fmt::format("{} is a local prefix of VM {}, so no shard gets the flow",
+                                       ToString(prefix), ToNumber(vm.attachment.vm)),
+            .is_local = true};
+      }
       const auto host =
           std::ranges::find(cluster.hosts, ToString(vm.attachment.host), &NodeStatus::name);
       return host == cluster.hosts.end() ? std::nullopt : CheckHostPaths(*host, owner);
@@ -178,13 +186,17 @@ std::optional<AttachmentProblem> CheckAttachment(OperatorClient& client,
       const std::string host = ToString(record.host);
       if (std::ranges::count(cluster.hosts, host, &NodeStatus::name) == 0) return std::nullopt;
       if (std::ranges::count(list.unreachable_hosts, host) == 0) continue;
-      return AttachmentProblem{"vm_unreachable", fmt::format("VM {} is on {}, which did not answer",
-                                                             ToNumber(record.id), host)};
+      // The host's kernel carries flows without the agent's process.
+      return AttachmentProblem{
+          .explanation =
+              fmt::format("VM {} is on {}, whose agent did not answer", ToNumber(record.id), host)};
     }
   }
-  if (problem || cluster.hosts.empty()) return problem;
-  problem = {"not_attached", fmt::format("no VM of tenant {} is attached with the address {}",
-                                         ToNumber(flow.tenant), ToString(flow.inside.address))};
+  if (cluster.hosts.empty()) return problem;
+  if (!problem) {
+    problem = {"not_attached", fmt::format("no VM of tenant {} is attached with the address {}",
+                                           ToNumber(flow.tenant), ToString(flow.inside.address))};
+  }
   if (!list.unreachable_hosts.empty()) {
     problem->reason = nullptr;
     problem->explanation +=
@@ -199,7 +211,18 @@ void ApplyAttachmentCheck(OperatorClient& client, const ClusterStatus& cluster,
   const ShardId owner = ParseShardId(result.at("owner").get<std::string>()).value();
   auto problem = CheckAttachment(client, cluster, flow, cluster.FindShard(owner)->node);
   if (!problem) return;
-  if (result.at("result") == "refused") {
+  if (problem->is_local) {
+    result.update(
+        {{"result", "local"}, {"reason", nullptr}, {"explanation", problem->explanation}});
+    return;
+  }
+  if (problem->reason.is_null()) {
+    problem->explanation +=
+        fmt::format("; at the shard the result is {}: {}", result.at("result").get<std::string>(),
+                    result.at("explanation").get<std::string>());
+  } else if (result.at("result") == "dropped") {
+    return;
+  } else if (result.at("result") == "refused") {
     problem->explanation += fmt::format("; the shard would also refuse the flow ({})",
                                         result.at("reason").get<std::string>());
   }
@@ -298,7 +321,7 @@ absl::StatusOr<json> TraceFlow(OperatorClient& client, const packet::FlowKey& fl
   ASSIGN_OR_RETURN(json result, EvaluateRoute(client, cluster, flow, route,
                                               ListOtherSlices(cluster, replies, ids)));
   ApplyPolicyRule(replies, route.back().status, result);
-  if (result.at("result") != "dropped") ApplyAttachmentCheck(client, cluster, flow, result);
+  ApplyAttachmentCheck(client, cluster, flow, result);
   result.update({{"map_version", newest->at("map_version")},
                  {"bucket", newest->at("bucket")},
                  {"home", prefixes.back()},

@@ -6,6 +6,7 @@
 #include <array>
 #include <functional>
 #include <map>
+#include <span>
 
 #include "absl/strings/ascii.h"
 #include "operations/key_problems.h"
@@ -33,8 +34,8 @@ struct NodeRule {
 };
 
 constexpr auto kNodeRules = std::to_array<NodeRule>({
-    {"host_down", "host-", kCritical, nullptr, true, "down{}; VMs there have no egress"},
-    {"shard_down", "shard-", kWarning, nullptr, true, "down{}; slices depend on other shards"},
+    {"host_down", "host-", kCritical, nullptr, true,
+     "down{}; VMs there have no egress, unless only the agent is silent"},
     {"router_down", "router-", kWarning, nullptr, true, "down{}; traffic depends on other routers"},
     {"host_not_ready", "host-", kCritical, "ready", false,
      "no working router, no map or an unconfirmed attachment; VMs there may have no egress"},
@@ -89,6 +90,25 @@ void AddNodeProblem(const ClusterStatus& status, Problem problem, std::string_vi
 
 std::optional<std::string> SelectDetail(bool has_problem, std::string detail = "") {
   return has_problem ? std::optional(std::move(detail)) : std::nullopt;
+}
+
+void DetectSilentShards(const ClusterStatus& status, Problems& problems) {
+  const auto add_problem = [&](Problem problem, std::string_view format, const auto& is_affected) {
+    const auto check_shard = [&](const NodeStatus& node) {
+      const absl::StatusOr<ShardId> id = ParseShardId(node.name);
+      return SelectDetail(id.ok() && is_affected(*status.FindShard(*id)), node.error);
+    };
+    AddNodeProblem(status, std::move(problem), format, check_shard, problems);
+  };
+  add_problem({kWarning, "shard_down"}, "down{}; slices depend on other shards",
+              [](const ShardStatus& shard) {
+                return shard.state == ShardState::kDown && !shard.IsStoppedAfterDrain();
+              });
+  add_problem({kInfo, "drained_shard_stopped"}, "drained, and not running{}",
+              std::mem_fn(&ShardStatus::IsStoppedAfterDrain));
+  add_problem({.kind = "shard_unlisted", .makes_unhealthy = true},
+              "it and its slices are not checked{}; list it in operator.toml",
+              [](const ShardStatus& shard) { return shard.node.is_unlisted; });
 }
 
 void DetectNodeProblems(const ClusterStatus& status, Problems& problems) {
@@ -357,57 +377,57 @@ bool IsOpenAndActive(const ClusterStatus& status, const SliceStatus& slice) {
   return slice.closed_seconds == 0 && !is_draining && !slice.IsDedicated();
 }
 
-void DetectClosedSlices(const ClusterStatus& status, Problems& problems) {
+// Reports the slices that are closed for lost flows, or else those that only await a lease.
+void DetectClosedSlices(const ClusterStatus& status, bool has_lost_flows, Problems& problems) {
   const size_t previous_count = problems.size();
+  const auto is_closed = [&](const SliceStatus& slice) {
+    return slice.closed_seconds > 0 && slice.has_lost_flows == has_lost_flows;
+  };
+  const std::string_view cause =
+      has_lost_flows ? "sessions were lost in a reset" : "a former replica's lease has not ended";
   AddSliceProblem(
       status, kCritical, "dedicated_addresses_closed",
-      [](const SliceStatus& slice) {
-        return slice.IsDedicated() && slice.is_in_map && slice.closed_seconds > 0;
+      [&](const SliceStatus& slice) {
+        return slice.IsDedicated() && slice.is_in_map && is_closed(slice);
       },
-      "sessions were lost in a reset, so tenants without an address in another group are refused",
+      fmt::format("{}, so tenants without an address in another group are refused", cause),
       problems);
-  if (problems.size() > previous_count) problems.back().makes_unhealthy = false;
   double closed_seconds = 0;
   bool has_open_active_slice = false;
   for (const SliceStatus& slice : status.slices) {
     if (slice.IsDedicated()) continue;
-    closed_seconds = std::max(closed_seconds, slice.closed_seconds);
+    if (is_closed(slice)) closed_seconds = std::max(closed_seconds, slice.closed_seconds);
     has_open_active_slice |= IsOpenAndActive(status, slice);
   }
-  if (closed_seconds == 0) return;
-  AddSliceProblem(
-      status, has_open_active_slice ? kWarning : kCritical, "slice_closed",
-      [](const SliceStatus& slice) { return !slice.IsDedicated() && slice.closed_seconds > 0; },
-      fmt::format("sessions were lost in a reset, so new flows {} for {:.0f} s more, or until "
-                  "`shardnat slice reopen --all --lost-flows-ended`",
-                  has_open_active_slice ? "use other slices" : "are refused", closed_seconds),
-      problems);
-  problems.back().makes_unhealthy = false;  // The slices are routed and protected.
+  // DetectUnreturnedLeases() reports a wait that refuses nothing.
+  if (has_lost_flows || !has_open_active_slice) {
+    AddSliceProblem(
+        status, has_open_active_slice ? kWarning : kCritical, "slice_closed",
+        [&](const SliceStatus& slice) { return !slice.IsDedicated() && is_closed(slice); },
+        fmt::format("{}, so new flows {} for {:.0f} s more{}", cause,
+                    has_open_active_slice ? "use other slices" : "are refused", closed_seconds,
+                    has_lost_flows ? "; only if every lost flow has ended, run `shardnat slice "
+                                     "reopen --all --lost-flows-ended`"
+                                   : ""),
+        problems);
+  }
+  // The slices are routed and protected.
+  for (Problem& problem : std::span(problems).subspan(previous_count))
+    problem.makes_unhealthy = false;
 }
 
 void DetectUnreturnedLeases(const ClusterStatus& status, Problems& problems) {
-  NodeNames holders;
+  const std::optional<std::string> leases = status.DescribeAwaitedLeases(&SliceStatus::AwaitsLease);
+  if (!leases) return;
   uint64_t port_count = 0;
-  double remaining_seconds = 0;
-  const auto is_waiting = [](const SliceStatus& slice) {
-    return slice.report.contains("lease_holders") && !slice.report.at("lease_holders").empty() &&
-           (slice.closed_seconds > 0 || slice.report.value("retained_port_count", 0) > 0);
-  };
   for (const SliceStatus& slice : status.slices) {
-    if (!is_waiting(slice)) continue;
-    port_count += slice.report.value("retained_port_count", uint64_t{0});
-    for (const nlohmann::json& holder : slice.report.at("lease_holders")) {
-      holders.insert(holder.value("shard", ""));
-      remaining_seconds = std::max(remaining_seconds, holder.value("remaining_seconds", 0.0));
-    }
+    if (slice.AwaitsLease()) port_count += slice.report.value("retained_port_count", uint64_t{0});
   }
-  AddSliceProblem(
-      status, kInfo, "lease_not_returned", is_waiting,
-      fmt::format(
-          "{} may still translate for {:.0f} s. Until then, or until it runs on its machine "
-          "again, {} of finished flows and any drain or reopening must wait",
-          FormatNodeNames(holders), remaining_seconds, FormatCount(port_count, "port")),
-      problems);
+  AddSliceProblem(status, kInfo, "lease_not_returned", &SliceStatus::AwaitsLease,
+                  fmt::format("{}. Until then, or until it runs on its machine again, {} of "
+                              "finished flows, closed slices and any drain must wait",
+                              *leases, FormatCount(port_count, "port")),
+                  problems);
 }
 
 void DetectPortShortage(const ClusterStatus& status, Problems& problems) {
@@ -491,6 +511,7 @@ void DetectSliceProblems(const ClusterStatus& status, Problems& problems) {
   }
   for (const auto& entry : causes) {
     const auto& [is_routed, cause] = entry;
+    if (cause.ends_with("_unlisted")) continue;  // See DetectSilentShards().
     const auto has_cause = [&](const SliceStatus& slice) {
       return slice.problem == entry.second && !slice.IsUnstartedGroup();
     };
@@ -515,7 +536,8 @@ void DetectSliceProblems(const ClusterStatus& status, Problems& problems) {
       },
       "not in use yet; unless `shardnat address add` is still running, repeat it", problems);
   DetectMissingMap(status, problems);
-  DetectClosedSlices(status, problems);
+  DetectClosedSlices(status, /*has_lost_flows=*/true, problems);
+  DetectClosedSlices(status, /*has_lost_flows=*/false, problems);
   DetectUnreturnedLeases(status, problems);
   DetectPortShortage(status, problems);
   DetectSharedDomains(status, problems);
@@ -558,6 +580,7 @@ void DetectUnfinishedOperation(const ClusterStatus& status, bool is_drain, Probl
 std::vector<Problem> DetectProblems(const ClusterStatus& status) {
   Problems problems;
   DetectMissingEgress(status, problems);
+  DetectSilentShards(status, problems);
   DetectNodeProblems(status, problems);
   DetectHostPathProblems(status, problems);
   DetectUnlistedNodes(status, problems);

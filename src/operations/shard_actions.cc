@@ -107,9 +107,13 @@ absl::Status CheckDrain(const ClusterStatus& status, const ShardStatus& shard) {
   if (shard.is_drained) return absl::OkStatus();
   if (!shard.is_draining)
     return MakeFailedPrecondition("the drain of {} was cancelled", shard.node.name);
+  const std::optional<std::string> leases = status.DescribeAwaitedLeases(
+      [&](const SliceStatus& slice) { return slice.BelongsTo(shard.id); });
   if (const auto sessions = DescribeSessions(status, shard.id)) {
-    return MakeError(kUnavailable, "{} remain", *sessions);
+    return MakeError(kUnavailable, "{} remain{}", *sessions,
+                     leases ? ", and some wait for a former replica's lease" : "");
   }
+  if (leases) return MakeError(kUnavailable, "waiting for a former replica's lease: {}", *leases);
   uint64_t referral_count = 0;
   for (const SliceStatus& slice : status.slices) {
     if (!slice.BelongsTo(shard.id) || slice.report.is_null()) continue;

@@ -307,6 +307,7 @@ ShardWorker::SliceTable::iterator ShardWorker::RemoveSlice(SliceTable::iterator 
   context_.announcer.Withdraw(slice->first);
   removed_slice_records_[slice->first] = slice->second->replica().GetRecord();
   AddSliceCounters(slice->second->slice().GetStatus(), removed_slice_counters_);
+  slice->second->slice().refusals().AddTenantCounts(removed_slice_refusals_);
   slices_by_id_[ToNumber(slice->first)] = nullptr;
   return slices_.erase(slice);
 }
@@ -407,6 +408,15 @@ Time ShardWorker::RunControlStep(InputState input_state) {
   context_.data_path.RunTimers(now);
   context_.peers.MaintainLinks(now - settings.GetConfirmationTimeout(), state);
   return deadline;
+}
+
+slice::TenantRefusals ShardWorker::CountTenantRefusals() {
+  slice::TenantRefusals refusals = removed_slice_refusals_;
+  for (const auto& [id, hosted] : slices_) hosted->slice().refusals().AddTenantCounts(refusals);
+  for (const auto& [tenant, count] : context_.data_path.credits().refusal_counts()) {
+    refusals[tenant].Add(slice::Refusal::kOverload, count);
+  }
+  return refusals;
 }
 
 ShardStatus ShardWorker::GetStatus(Time now) const {

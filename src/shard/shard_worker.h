@@ -59,10 +59,8 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler, private Da
   // Of the oldest packet that waits in a slice, mostly for a commit, or kNever.
   Time GetOldestHeldArrival() const;
   ShardStatus GetStatus(Time now) const;
-  // The `overload` refusals, which belong to no slice.
-  const CreditIssuer::RefusalCounts& GetOverloadRefusals() {
-    return context_.data_path.credits().refusal_counts();
-  }
+  // Since the worker's start, including those of the slices that it no longer hosts.
+  slice::TenantRefusals CountTenantRefusals();
   fastpath::VmWriter& GetVmWriter() { return context_.data_path.vm_writer(); }
   const policy::RuleSet& GetRules() const { return context_.rules; }
   const ShardConfig& GetConfig() const { return context_.config; }
@@ -119,6 +117,7 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler, private Da
   // Each is the record that the store held before its current one, which does not descend from it.
   absl::btree_map<SliceId, store::SliceRecord> forked_slice_records_;
   ShardStatus removed_slice_counters_;
+  slice::TenantRefusals removed_slice_refusals_;
   std::function<bool(Time now)> is_poll_over_budget_ = [](Time) { return false; };
   Time control_time_ = Time::min();  // Of the next control step.
   Time last_control_time_;

@@ -1,6 +1,7 @@
 #include "slice/closure.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "slice/log_records.h"
 #include "slice/ordered_scan.h"
@@ -129,7 +130,8 @@ void Closure::WithholdPort(Time now, Endpoint endpoint, WithheldPort port, repli
 }
 
 void Closure::SetPort(Endpoint endpoint, WithheldPort port) {
-  withheld_ports_[endpoint] = port;
+  if (std::exchange(withheld_ports_[endpoint], port).is_displaced) --displaced_port_count_;
+  if (port.is_displaced) ++displaced_port_count_;
   (port.is_displaced ? awaits_leases_ : has_lost_ports_) = true;
 }
 
@@ -144,7 +146,9 @@ void Closure::EraseExpired(Time now) {
   if (withheld_ports_.empty()) return;
   auto entry = withheld_ports_.lower_bound(next_expiry_candidate_);
   for (int count = 0; count < kExpiryCandidatesPerCall && entry != withheld_ports_.end(); ++count) {
-    entry = entry->second.release_time <= now ? withheld_ports_.erase(entry) : std::next(entry);
+    const bool has_expired = entry->second.release_time <= now;
+    if (has_expired && entry->second.is_displaced) --displaced_port_count_;
+    entry = has_expired ? withheld_ports_.erase(entry) : std::next(entry);
   }
   next_expiry_candidate_ = entry == withheld_ports_.end() ? Endpoint() : entry->first;
   if (withheld_ports_.empty()) has_lost_ports_ = awaits_leases_ = false;

@@ -28,6 +28,7 @@ class Closure {
   bool NeedsUnmatchedPackets() const { return IsClosed() || has_lost_ports_; }
   // Whether a displaced session's port may be withheld until a former replica's lease ends.
   bool AwaitsLeases() const { return awaits_leases_; }
+  size_t CountPortsAwaitingLeases() const { return awaits_leases_ ? displaced_port_count_ : 0; }
   bool IsWithholdingPorts(Time now, Ipv4Address address) const;
   bool IsWithheld(Time now, Endpoint public_endpoint) const;
 
@@ -66,6 +67,7 @@ class Closure {
   Epoch reset_epoch_ = 0;
   Time start_time_;
   absl::btree_map<Endpoint, WithheldPort> withheld_ports_;
+  size_t displaced_port_count_ = 0;
   bool has_lost_ports_ = false;  // Some of them may not be displaced ones.
   bool awaits_leases_ = false;
   Endpoint next_expiry_candidate_;

@@ -30,6 +30,16 @@ void RefusalStatistics::RecordRefusal(const packet::FlowKey& flow, Refusal reaso
   ++match->weight;
 }
 
+void RefusalStatistics::AddTenantCounts(TenantRefusals& total) const {
+  for (const auto& [id, tenant] : tenants_) {
+    Counters<Refusal>& counts = total[id];
+    for (size_t index = 0; index < static_cast<size_t>(Refusal::kCount); ++index) {
+      const auto reason = static_cast<Refusal>(index);
+      counts.Add(reason, tenant.counts.Get(reason));
+    }
+  }
+}
+
 std::vector<TenantId> RefusalStatistics::ListTenants() const {
   std::vector<TenantId> ids;
   ids.reserve(tenants_.size());

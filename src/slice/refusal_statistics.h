@@ -9,6 +9,8 @@
 
 namespace shardnat::slice {
 
+using TenantRefusals = absl::flat_hash_map<TenantId, Counters<Refusal>>;
+
 // Counts refusals by reason, in total and for each tenant, and finds each tenant's most frequent
 // sources of refusals in constant memory (the Space-Saving algorithm).
 class RefusalStatistics {
@@ -16,6 +18,7 @@ class RefusalStatistics {
   void RecordRefusal(const packet::FlowKey& flow, Refusal reason);
 
   const Counters<Refusal>& GetTotals() const { return totals_; }
+  void AddTenantCounts(TenantRefusals& total) const;
   // The tenants with a refusal, in no particular order.
   std::vector<TenantId> ListTenants() const;
   // Sets the members of `status` that describe the refusals of `status.tenant`.

@@ -203,10 +203,12 @@ SliceStatus Slice::GetStatus() const {
                                     ? table_->closure().GetEndTime(table_->sessions())
                                     : Time::min();
   const nat::PortAllocator& ports = table_->sessions().ports();
+  nat::PortUsage usage = ports.GetUsage();
+  usage.retained_count += table_->closure().CountPortsAwaitingLeases();
   return {.session_count = GetSessionCount(),
           .pending_session_count = table_->nat().logger().GetPendingCount(),
           .waiting_packet_count = ownership_ ? ownership_->queues().GetTotalCount() : 0,
-          .ports = ports.GetUsage(),
+          .ports = usage,
           .port_utilization = context_.IsDedicated() ? ports.GetMaxTenantUtilization()
                                                      : ports.GetUsage().GetUtilization(),
           .added_prefixes = GetAddedPrefixes(),

@@ -91,6 +91,7 @@ class Slice final : public replication::ReplicatedState {
   SessionPage ListSessions(Time now, const SessionFilter& filter, nat::SessionId cursor) const;
   // The tenants that hold a port or have had a refusal, sorted by id.
   std::vector<TenantStatus> ListTenants() const;
+  const RefusalStatistics& refusals() const { return context_.refusals; }
   TenantStatus GetTenantStatus(TenantId tenant) const;
   // Returns the tenant of the session that would translate the untrusted `inbound_packet`, if any.
   std::optional<TenantId> FindReceivingTenant(Bytes inbound_packet) const;

@@ -159,6 +159,6 @@ def test_trace_names_blocked_destinations_and_missing_vms(cluster):
     assert trace_flow(tenant=9) == trace_flow(inside_address="10.9.9.9") == (
         "dropped", "not_attached")
     cluster.crash_node("host-0")
-    assert trace_flow() == ("dropped", "vm_unreachable")
+    assert trace_flow() == ("unknown", None)  # Only the agent might be down.
     assert trace_flow(inside_address="10.0.0.3") == ("admitted", None)
     assert trace_flow(tenant=9) == ("unknown", None)

@@ -6,7 +6,6 @@ import socket
 from harness.admin import read_admin_token, send_admin_request
 from harness.cluster import SERVER_ADDRESS, run_command
 from harness.dashboard import open_page
-from harness.known_issues import check_promise, known_issue
 from harness.waiting import wait_until
 from test_etcd_faults import run_etcdctl
 from test_vm_commands import Guest
@@ -170,14 +169,17 @@ def test_nodes_that_operator_toml_omits_are_listed(start_cluster, start_traffic)
     wait_for_problem(cluster, "router_unlisted")
 
 
-@known_issue("status treats a shard without an admin address like one that does not answer")
 def test_unlisted_shard_is_not_down_without_etcd(start_cluster):
     cluster = start_cluster(shards=3, hosts=1, tenants=1)
     remove_from_operator_config(cluster, "shard-2")
     cluster.crash_node("etcd-0")
-    problems = wait_for_problem(cluster, "etcd_down")["problems"]
-    check_promise(not any("the owner is down" in row["message"] for row in problems),
-                  f"every shard runs, but status reports {problems}")
+    status = wait_for_problem(cluster, "etcd_down")
+    assert not any(" is down" in row["message"] or row["kind"] == "shard_down"
+                   for row in status["problems"]), status["problems"]
+    assert [row["nodes"] for row in status["problems"]
+            if row["kind"] == "shard_unlisted"] == [["shard-2"]]
+    assert [row["state"] for row in status["shards"]] == ["active", "active", "unknown"]
+    assert (status["healthy"], status["state"]) == (False, "warning")
 
 
 def test_replaced_shard_is_found_at_its_registered_address(start_cluster):

@@ -157,9 +157,11 @@ def test_trace_names_a_vm_that_is_not_attached_or_whose_host_is_down(cluster):
     assert trace_flow(tenant=9) == trace_flow(address="10.9.9.9") == ("dropped", "not_attached")
     assert trace_flow() == ("admitted", None)
     cluster.crash_node("host-0")
-    wait_until(lambda: trace_flow() == ("dropped", "vm_unreachable"), "trace names the host")
+    assert trace_flow() == ("unknown", None)  # Only the agent might be down.
     cluster.crash_node("router-0")
-    assert trace_flow() == ("dropped", "vm_unreachable")
+    trace = cluster.run_json("trace", "--tenant", vm["tenant"], "icmp", vm["address"],
+                             SERVER_ADDRESS)
+    assert trace["result"] == "unknown" and "on host-0, whose agent" in trace["explanation"]
     assert trace_flow(tenant=9) == ("unknown", None)
     cluster.start_node("host-0")
     wait_until(lambda: trace_flow() == ("admitted", None), "one router suffices")

@@ -97,7 +97,7 @@ void AddWorkerStatus(const shard::ShardStatus& worker, shard::ShardStatus& total
   std::ranges::copy(worker.silent_hosts, std::back_inserter(total.silent_hosts));
 }
 
-json BuildSliceReport(const shard::HostedSliceStatus& hosted) {
+json BuildSliceReport(const shard::HostedSliceStatus& hosted, const store::ClusterState& state) {
   const replication::ReplicaStatus& replica = hosted.replica;
   const store::SliceRecord& record = replica.record;
   const nat::PortUsage& ports = hosted.slice.ports;
@@ -109,6 +109,8 @@ json BuildSliceReport(const shard::HostedSliceStatus& hosted) {
         {{"shard", ToString(shard)},
          {"remaining_seconds", std::chrono::ceil<std::chrono::seconds>(remaining).count()}});
   }
+  const auto closed_seconds =
+      std::chrono::ceil<std::chrono::seconds>(hosted.slice.closed_duration).count();
   return {{"id", record.id},
           {"prefix", ToString(record.prefix)},
           {"prefixes", prefixes},
@@ -130,8 +132,8 @@ json BuildSliceReport(const shard::HostedSliceStatus& hosted) {
           {"session_count", hosted.slice.session_count},
           {"pending_session_count", hosted.slice.pending_session_count},
           {"referral_count", hosted.slice.referral_count},
-          {"closed_seconds",
-           std::chrono::ceil<std::chrono::seconds>(hosted.slice.closed_duration).count()},
+          {"closed_seconds", closed_seconds},
+          {"loss_closed_seconds", MayHaveLostFlows(state, record) ? closed_seconds : 0},
           {"min_map_version", hosted.slice.version_floor},
           {"port_utilization", hosted.slice.port_utilization},
           {"ports",
@@ -201,7 +203,7 @@ absl::StatusOr<json> BuildReport(server::ShardServer& node) {
     }));
   }
   json slices = json::array();
-  for (const auto& slice : status.slices) slices.push_back(BuildSliceReport(slice));
+  for (const auto& slice : status.slices) slices.push_back(BuildSliceReport(slice, *state));
   std::set<std::string> relayed_hosts;
   std::map<std::string, VmId> unreachable_hosts;
   for (const auto& [endpoint, relay, probed_vm] : status.silent_hosts) {

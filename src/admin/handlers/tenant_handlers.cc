@@ -43,31 +43,15 @@ absl::StatusOr<OwnedSlices> SelectOwnedSlices(server::ShardServer& node, const j
   return slices;
 }
 
-// Each replica counts the refusals of its own time as the owner, so every role is included.
 absl::Status AddRefusals(server::ShardServer& node, std::map<TenantId, TenantTotals>& totals) {
   for (int index = 0; index < node.GetWorkerCount(); ++index) {
-    shard::CreditIssuer::RefusalCounts counts;
+    slice::TenantRefusals refusals;
     RETURN_IF_ERROR(node.RunOnWorker(
-        index, [&](shard::ShardWorker& worker, Time) { counts = worker.GetOverloadRefusals(); }));
-    for (const auto& [tenant, count] : counts) {
-      totals[tenant].refused[std::string(GetName(slice::Refusal::kOverload))] += count;
-    }
-    std::vector<SliceId> ids;
-    RETURN_IF_ERROR(node.RunOnWorker(index, [&](shard::ShardWorker& worker, Time) {
-      for (const auto& [id, hosted] : worker.GetSlices()) ids.push_back(id);
-    }));
-    for (const SliceId id : ids) {
-      std::vector<slice::TenantStatus> statuses;
-      RETURN_IF_ERROR(node.RunOnWorker(index, [&](shard::ShardWorker& worker, Time) {
-        const auto hosted = worker.GetSlices().find(id);
-        if (hosted != worker.GetSlices().end()) statuses = hosted->second->slice().ListTenants();
-      }));
-      for (const slice::TenantStatus& status : statuses) {
-        CounterMap refused;
-        status.refusals.AddTo(refused);
-        std::erase_if(refused, [](const auto& entry) { return entry.second == 0; });
-        if (!refused.empty()) AddCounters(refused, totals[status.tenant].refused);
-      }
+        index, [&](shard::ShardWorker& worker, Time) { refusals = worker.CountTenantRefusals(); }));
+    for (const auto& [tenant, counts] : refusals) {
+      CounterMap& refused = totals[tenant].refused;
+      counts.AddTo(refused);
+      std::erase_if(refused, [](const auto& entry) { return entry.second == 0; });
     }
   }
   return absl::OkStatus();
