@@ -44,7 +44,8 @@ absl::StatusOr<Reply> HandleListHistory(const Call& call) {
   RETURN_IF_ERROR(call.Parse("to", operations::ParseLastMoment, filter.latest_start_time));
   if (!call.Parse("cursor", operations::ParseHistoryCursor, cursor).ok()) return MakeCursorError();
   ASSIGN_OR_RETURN(const operations::SessionHistoryPage page,
-                   FetchHistoryPage(call.backend.GetClient(), filter, cursor, GetPageSize(call)));
+                   FetchHistoryPage(call.backend.GetClient(), &call.state, filter, cursor,
+                                    call.Find<std::string>("from").has_value(), GetPageSize(call)));
   RETURN_IF_ERROR(page.completeness);
   json sessions = json::array();
   for (const flowlog::BindingRecord& session : page.sessions)

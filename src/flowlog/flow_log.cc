@@ -7,6 +7,7 @@
 
 #include "base/status.h"
 #include "os/clock.h"
+#include "os/file.h"
 
 namespace shardnat::flowlog {
 namespace {
@@ -18,6 +19,16 @@ constexpr size_t kBatchSize = 8192;
 constexpr Duration kDrainInterval = 50ms;
 constexpr Duration kWriteRetryInterval = 1s;
 constexpr Duration kWriteTimeout = 10s;
+// It has the time at which the log has replaced a lost one.
+constexpr std::string_view kReplacementFileName = "replacement-time";
+
+absl::StatusOr<WallTime> ReadReplacementTime(const std::filesystem::path& directory) {
+  const absl::StatusOr<std::string> text = os::ReadFile(directory / kReplacementFileName);
+  if (absl::IsNotFound(text.status())) return WallTime();
+  RETURN_IF_ERROR(text.status());
+  ASSIGN_OR_RETURN(const WallTimeRange range, ParseWallTime(*text));
+  return range.last;
+}
 
 }  // namespace
 
@@ -26,6 +37,7 @@ absl::StatusOr<std::unique_ptr<FlowLog>> FlowLog::Start(const Settings& settings
   std::unique_ptr<FlowLog> log(new FlowLog(settings, shard, events));
   if (!settings.directory.empty()) {
     ASSIGN_OR_RETURN(log->directory_, LogDirectory::Open(settings));
+    log->was_empty_ = log->directory_->IsEmpty();
   }
   if (settings.ipfix_collector) {
     ASSIGN_OR_RETURN(log->ipfix_socket_, io::UdpSocket::Open(Endpoint{}));
@@ -54,6 +66,12 @@ nat::FlowEventSink* FlowLog::GetSink(int worker_index) {
   return queues_.empty() ? nullptr : queues_[worker_index].get();
 }
 
+absl::Status FlowLog::RecordPredecessor() const {
+  if (!was_empty_) return absl::OkStatus();
+  return os::WriteFileAtomically(settings_.directory / kReplacementFileName,
+                                 FormatWallTime(ReadWallClock()), os::kPrivateFileMode);
+}
+
 FlowLogStatus FlowLog::GetStatus() const {
   FlowLogStatus status{written_count_, unwritten_count_, exported_count_, dropped_message_count_};
   for (const auto& queue : queues_) status.lost_record_count += queue->GetDroppedCount();
@@ -74,7 +92,15 @@ absl::StatusOr<Attribution> FlowLog::FindAttribution(Endpoint public_endpoint, W
 
 absl::StatusOr<HistoryScan> FlowLog::ScanHistory(const HistoryRequest& request) const {
   if (settings_.directory.empty()) return MakeFailedPrecondition("flow_log.directory is not set");
-  return flowlog::ScanHistory(settings_.directory, request, block_ranges_);
+  ASSIGN_OR_RETURN(HistoryScan scan,
+                   flowlog::ScanHistory(settings_.directory, request, block_ranges_));
+  ASSIGN_OR_RETURN(const WallTime replacement_time, ReadReplacementTime(settings_.directory));
+  scan.loss_time = std::max(scan.loss_time, replacement_time);
+  // No coverage record tells of a loss that has not ended.
+  if (scan.complete_end == WallTime::max() && !GetStatus().disk_status.ok()) {
+    scan.loss_time = ReadWallClock();
+  }
+  return scan;
 }
 
 void FlowLog::RunThread(const std::stop_token& stop_token) {

@@ -42,6 +42,10 @@ class FlowLog {
   // The sink for one worker's thread. Null if both the directory and IPFIX are disabled.
   nat::FlowEventSink* GetSink(int worker_index);
 
+  // The shard has run before this process. If the log was empty at its start, it has replaced a
+  // lost one, and the directory records that. Blocks on the disk.
+  absl::Status RecordPredecessor() const;
+
   // These three are thread-safe.
   FlowLogStatus GetStatus() const;
   // Blocks on the disk, so a worker must not call it. The log trails the workers by up to
@@ -68,6 +72,7 @@ class FlowLog {
 
   const Settings settings_;
   EventSink& events_;
+  bool was_empty_ = false;  // The directory had no segment at the start.
   ClockConverter clock_;
   std::vector<std::unique_ptr<EventQueue>> queues_;
   std::atomic<uint64_t> written_count_ = 0;

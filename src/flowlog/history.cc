@@ -77,7 +77,8 @@ absl::Status HistoryScanner::ScanSegment(const SegmentReader& segment) {
   }
   ASSIGN_OR_RETURN(const std::vector<WallTimeRange> block_ranges, segment.ReadBlockRanges());
   const auto add_record = [&](const Record& record) {
-    if (const auto* binding = std::get_if<BindingRecord>(&record)) AddIfMatch(*binding);
+    if (const auto* binding = std::get_if<BindingRecord>(&record)) return AddIfMatch(*binding);
+    scan_.loss_time = std::max(scan_.loss_time, std::get<CoverageRecord>(record).last_loss_time);
   };
   for (size_t index = 0; index < block_ranges.size(); ++index) {
     if (!MayMatter(block_ranges[index])) continue;
@@ -178,6 +179,24 @@ std::vector<MergedSession> MergeDeletions(std::span<const HistoryScan> scans) {
   return sessions;
 }
 
+// Returns the start of the segments after the last missing one.
+absl::StatusOr<WallTime> FindRetentionStart(const std::filesystem::path& directory,
+                                            const std::vector<uint64_t>& numbers,
+                                            BlockRangeCache& cache) {
+  if (numbers.empty() || numbers.back() == numbers.size()) return WallTime();
+  size_t index = numbers.size() - 1;
+  while (index > 0 && numbers[index - 1] + 1 == numbers[index]) --index;
+  for (; index < numbers.size(); ++index) {
+    const auto segment = SegmentReader::Open(GetSegmentPaths(directory, numbers[index]), &cache);
+    if (absl::IsNotFound(segment.status())) continue;
+    RETURN_IF_ERROR(segment.status());
+    if (const WallTimeRange range = segment->GetTimeRange(); range.first <= range.last) {
+      return range.first;
+    }
+  }
+  return ReadWallClock();
+}
+
 }  // namespace
 
 absl::StatusOr<HistoryScan> ScanHistory(const std::filesystem::path& directory,
@@ -197,7 +216,9 @@ absl::StatusOr<HistoryScan> ScanHistory(const std::filesystem::path& directory,
     if (scanner.IsFinishedAt(segment->GetTimeRange())) break;
     RETURN_IF_ERROR(scanner.ScanSegment(*segment));
   }
-  return scanner.Finish();
+  HistoryScan scan = scanner.Finish();
+  ASSIGN_OR_RETURN(scan.retention_start, FindRetentionStart(directory, numbers, cache));
+  return scan;
 }
 
 HistoryPage MergeScans(std::span<const HistoryScan> scans, const HistoryRequest& request) {

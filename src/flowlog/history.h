@@ -51,6 +51,11 @@ struct HistoryScan {
   uint64_t undecided_count = 0;
   // One of `deletions` has no stamp, so its duplicate in another log has another time.
   bool needs_margin = false;
+  // Earlier segments have been deleted. The Unix epoch if none has.
+  WallTime retention_start;
+  // The log lacks records before this time that may belong to this page: it has lost them, or it
+  // has replaced another log. The Unix epoch if it lacks none.
+  WallTime loss_time;
 };
 
 // Returns the first `request.limit` deletions from the cursor on. Reads a bounded number of

@@ -57,19 +57,23 @@ nlohmann::json ToJson(const HistoryScan& scan) {
   return {{"deletions", absl::Base64Escape(records)},
           {"complete_end", ToUnixMilliseconds(scan.complete_end)},
           {"complete_end_endpoint", ToNumbers(scan.complete_end_endpoint)},
+          {"retention_start", ToUnixMilliseconds(scan.retention_start)},
+          {"loss_time", ToUnixMilliseconds(scan.loss_time)},
           {"needs_margin", scan.needs_margin},
           {"last_match_time", ToUnixMilliseconds(scan.last_match_time)},
           {"undecided_count", scan.undecided_count}};
 }
 
 absl::StatusOr<HistoryScan> ParseHistoryScan(const nlohmann::json& json) try {
-  // A shard of release 0.7.0 sends neither `complete_end_endpoint` nor `needs_margin`.
+  // A shard of release 0.7.0 omits the fields that have a default here.
   HistoryScan scan = {{},
                       FromUnixMilliseconds(json.at("complete_end")),
                       ToEndpoint(json.value("complete_end_endpoint", EndpointNumbers())),
                       FromUnixMilliseconds(json.at("last_match_time")),
                       json.at("undecided_count"),
-                      json.value("needs_margin", true)};
+                      json.value("needs_margin", true),
+                      FromUnixMilliseconds(json.value("retention_start", int64_t{0})),
+                      FromUnixMilliseconds(json.value("loss_time", int64_t{0}))};
   std::string records;
   if (!absl::Base64Unescape(json.at("deletions").get_ref<const std::string&>(), &records)) {
     return absl::InternalError("the deletions are not base64");

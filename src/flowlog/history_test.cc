@@ -179,6 +179,24 @@ TEST_F(HistoryTest, SearchFollowsALongSessionAndThenStops) {
               std::vector{deletion});
 }
 
+TEST_F(HistoryTest, ScanTellsOfDeletedSegmentsAndLostRecords) {
+  const std::filesystem::path& directory = directories_[0].GetPath();
+  WriteLog(0,
+           {MakeDeletion(1, kHistoryStart, kHistoryStart),
+            MakeDeletion(2, kHistoryStart, kHistoryStart + 1s)},
+           1);
+  EXPECT_EQ(ScanLogs({.limit = 10})[0].retention_start, WallTime());
+  EXPECT_EQ(ScanLogs({.limit = 10})[0].loss_time, WallTime());
+
+  std::filesystem::remove(GetSegmentPaths(directory, 1).entries);
+  std::vector<uint8_t> entry(kEntryNumberSize + kRecordSize);
+  EncodeCoverage({.time = kHistoryStart + 3s, .last_loss_time = kHistoryStart + 2s},
+                 MutableBytes(entry).last(kRecordSize));
+  ASSERT_TRUE(LogDirectory::Open({.directory = directory}).value().AppendEntries(entry).ok());
+  EXPECT_EQ(ScanLogs({.limit = 10})[0].retention_start, kHistoryStart + 1s);
+  EXPECT_EQ(ScanLogs({.limit = 10})[0].loss_time, kHistoryStart + 2s);
+}
+
 TEST_F(HistoryTest, SearchByDestinationCountsTheRecordsWithoutOne) {
   WriteLog(0, {MakeDeletion(1, kHistoryStart, kHistoryStart)}, 1, /*log_destinations=*/false);
   const auto scan =

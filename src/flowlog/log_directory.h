@@ -19,6 +19,7 @@ class LogDirectory {
   absl::Status AppendEntries(MutableBytes entries);
   // Completes the current segment, if there is one.
   absl::Status FinishSegment();
+  bool IsEmpty() const { return closed_segments_.empty() && !writer_; }
 
  private:
   struct ClosedSegment {

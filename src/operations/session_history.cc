@@ -14,6 +14,7 @@ namespace {
 
 using flowlog::FromUnixMilliseconds;
 using flowlog::ToUnixMilliseconds;
+using flowlog::WallTime;
 using nlohmann::json;
 
 constexpr Duration kHistoryScanTimeout = 20s;
@@ -29,6 +30,7 @@ absl::StatusOr<flowlog::HistoryScan> ScanShard(OperatorClient& client, const std
 
 struct ShardScans {
   std::vector<flowlog::HistoryScan> scans;
+  std::vector<std::string> shards;  // One for each scan.
   NodeReplies failures;
 };
 
@@ -45,6 +47,7 @@ absl::StatusOr<ShardScans> ScanShards(OperatorClient& client,
         const std::lock_guard lock(mutex);
         if (scan.ok()) {
           result.scans.push_back(*std::move(scan));
+          result.shards.push_back(shards[index]);
         } else {
           result.failures.emplace(shards[index], scan.status());
         }
@@ -52,6 +55,49 @@ absl::StatusOr<ShardScans> ScanShards(OperatorClient& client,
       },
       shards.size()));
   return result;
+}
+
+// Two shards log each session, so the history is incomplete at a time for which two logs are
+// missing.
+absl::Status CheckLogs(ShardScans result, const store::ClusterState* state, WallTime start_time,
+                       bool is_start_given) {
+  std::vector<std::pair<WallTime, std::string>> gaps;  // Each has its end and its cause.
+  for (size_t index = 0; index < result.scans.size(); ++index) {
+    const flowlog::HistoryScan& scan = result.scans[index];
+    if (!is_start_given) start_time = std::max(start_time, scan.retention_start);
+    gaps.emplace_back(std::max(scan.retention_start, scan.loss_time),
+                      result.shards[index] + (scan.loss_time > scan.retention_start
+                                                  ? " has lost records"
+                                                  : " has deleted its oldest records"));
+  }
+  if (state != nullptr) {
+    for (const auto& [id, intent] : state->intents) {
+      const std::string shard = ToString(id);
+      if (intent.membership != store::Membership::kRemoved ||
+          std::ranges::count(result.shards, shard) > 0) {
+        continue;
+      }
+      result.failures.erase(shard);
+      // The generation is the time of the intent's last change.
+      gaps.emplace_back(FromUnixMilliseconds(static_cast<int64_t>(intent.generation)),
+                        shard + " was removed, and its log is not reachable");
+    }
+  }
+  for (const auto& [shard, failure] : result.failures) {
+    gaps.emplace_back(WallTime::max(), failure.status().message());
+  }
+  std::erase_if(gaps, [&](const auto& gap) { return gap.first <= start_time; });
+  if (gaps.size() < 2 && !result.scans.empty()) return absl::OkStatus();
+  std::ranges::sort(gaps, std::greater());
+  std::vector<std::string> causes;
+  causes.reserve(gaps.size());
+  for (const auto& [end_time, cause] : gaps) causes.push_back(cause);
+  if (!result.failures.empty() || result.scans.empty()) {
+    return MakeError(absl::StatusCode::kUnavailable, "the history is incomplete: {}",
+                     fmt::join(causes, "; "));
+  }
+  return MakeFailedPrecondition("the history is incomplete before {}: {}",
+                                flowlog::FormatWallTime(gaps[1].first), fmt::join(causes, "; "));
 }
 
 }  // namespace
@@ -99,25 +145,21 @@ json DescribeEndedSession(const flowlog::BindingRecord& deletion) {
 }
 
 absl::StatusOr<SessionHistoryPage> FetchHistoryPage(OperatorClient& client,
+                                                    const store::ClusterState* state,
                                                     const flowlog::HistoryFilter& filter,
                                                     const flowlog::HistoryCursor& cursor,
-                                                    size_t limit) {
+                                                    bool is_start_given, size_t limit) {
   flowlog::HistoryRequest request{filter, cursor, limit};
   ASSIGN_OR_RETURN(ShardScans result, ScanShards(client, request));
   if (std::ranges::any_of(result.scans, &flowlog::HistoryScan::needs_margin)) {
     request.has_margin = true;
     ASSIGN_OR_RETURN(result, ScanShards(client, request));
   }
-  const auto& [scans, failures] = result;
-  std::vector<std::string> errors;
-  for (const auto& [shard, failure] : client.OmitRetiredShards(failures))
-    errors.emplace_back(failure.status().message());
-  SessionHistoryPage page{MergeScans(scans, request)};
-  // Two shards log each session.
-  if (errors.size() > 1 || scans.empty()) {
-    page.completeness = MakeError(absl::StatusCode::kUnavailable, "the history is incomplete: {}",
-                                  fmt::join(errors, "; "));
-  } else if (std::ranges::any_of(scans, &flowlog::HistoryScan::undecided_count)) {
+  SessionHistoryPage page{MergeScans(result.scans, request)};
+  const bool is_undecided =
+      std::ranges::any_of(result.scans, &flowlog::HistoryScan::undecided_count);
+  page.completeness = CheckLogs(std::move(result), state, cursor.end_time, is_start_given);
+  if (page.completeness.ok() && is_undecided) {
     page.completeness = absl::FailedPreconditionError(
         "the history is incomplete: sessions of that time were logged without their remote "
         "address, "

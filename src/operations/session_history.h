@@ -23,10 +23,12 @@ struct SessionHistoryPage : flowlog::HistoryPage {
   absl::Status completeness;  // Why sessions may be missing.
 };
 
-// Asks the shards that `client` knows.
+// Asks the shards that `client` knows. `state` tells which ones were removed, and may be null.
+// Without `is_start_given`, the period starts with the logs' retention.
 absl::StatusOr<SessionHistoryPage> FetchHistoryPage(OperatorClient& client,
+                                                    const store::ClusterState* state,
                                                     const flowlog::HistoryFilter& filter,
                                                     const flowlog::HistoryCursor& cursor,
-                                                    size_t limit);
+                                                    bool is_start_given, size_t limit);
 
 }  // namespace shardnat::operations

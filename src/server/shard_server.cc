@@ -402,7 +402,11 @@ void ShardServer::MaintainSavedTables() {
 absl::StatusOr<store::ClusterStatePointer> ShardServer::RegisterIncarnation() {
   table_directory_->ForgetCrashes();
   store::ShardRegistration registration = MakeRegistration(GetConfig());
+  std::optional<bool> has_predecessor;
   const auto plan_registration = [&](const store::ClusterState& state) {
+    // An earlier attempt of this process may have succeeded without a reply.
+    if (!has_predecessor.has_value())
+      has_predecessor = state.registrations.Find(registration.id) != nullptr;
     prefix_history_->CompleteRegistration(state, registration);
     return store::PlanRegistration(state, registration);
   };
@@ -414,6 +418,11 @@ absl::StatusOr<store::ClusterStatePointer> ShardServer::RegisterIncarnation() {
   while (true) {
     absl::StatusOr<store::ClusterStatePointer> state = attempt_registration();
     identity_.incarnation = registration.incarnation;
+    if (state.ok() && has_predecessor == true) {
+      if (const absl::Status status = flow_log_->RecordPredecessor(); !status.ok()) {
+        GetEventSink().ReportEvent({Event::Severity::kError, "flow_log_failed", status.ToString()});
+      }
+    }
     if (state.ok() || IsPermanent(state.status())) return state;
     GetEventSink().ReportEvent(
         {Event::Severity::kWarning, "waiting_for_etcd", std::string(state.status().message())});

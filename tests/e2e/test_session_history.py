@@ -1,9 +1,11 @@
 """`session history` lists each session once, with its real end, or says that it may not."""
 
 import datetime
+import shutil
 import socket
 import time
 
+from harness.api import Api
 from harness.churn import assert_delivery
 from harness.cluster import SERVER_ADDRESS
 from harness.waiting import wait_until
@@ -84,3 +86,26 @@ def test_session_that_keeps_its_port_after_a_crash_has_ended(start_cluster):
     assert run_whois("--at", earliest_time - 0.1)["end_time"] == kept_rows[0]["end_time"]
     assert run_whois("--at", time.time() + 0.1)["result"] == "unbound"
     assert list_history(cluster) == history
+
+
+def test_history_says_that_the_logs_of_a_replaced_disk_and_a_retired_shard_are_missing(
+        start_cluster):
+    cluster = start_cluster(hosts=1, tenants=1, map_delay="1h")
+    open_udp_flows(cluster, 24)
+    cluster.run("session", "delete", "--tenant=1")
+    history = wait_for_history(cluster, 24)
+
+    cluster.stop_node("shard-0")
+    shutil.rmtree(cluster.state_directory / "nodes/shard-0/flow-log")
+    cluster.start_node("shard-0")
+    cluster.wait_until_healthy()
+    assert list_history(cluster) == history
+    cluster.run("shard", "remove", "shard-1", "--force")
+    assert list_history(cluster) == history  # A removed shard answers while it runs.
+
+    cluster.stop_node("shard-1")
+    result = cluster.run("session", "history", "--tenant=1", check=False)
+    assert result.returncode == 1 and "the history is incomplete before" in result.stderr
+    assert "shard-0 has lost records" in result.stderr and "shard-1 was removed" in result.stderr
+    assert Api(cluster).send_request("GET", "/v1/sessions/history?tenant=1")[0] == 409
+    assert list_history(cluster, "--from", time.time()) == []

@@ -24,10 +24,13 @@ struct HistoryOptions {
 
 absl::Status ListHistory(operations::OperatorClient& client, const HistoryOptions& options,
                          const std::function<void(const nlohmann::json&)>& visit) {
+  // The logs work without etcd.
+  const store::ClusterStatePointer state = client.ReadState(/*timeout=*/2s).value_or(nullptr);
   absl::Status completeness;
   for (std::optional cursor = flowlog::HistoryCursor{options.from}; cursor;) {
     ASSIGN_OR_RETURN(const operations::SessionHistoryPage page,
-                     FetchHistoryPage(client, options.filter, *cursor, kHistoryPageSize));
+                     FetchHistoryPage(client, state.get(), options.filter, *cursor,
+                                      options.from != flowlog::WallTime(), kHistoryPageSize));
     for (const flowlog::BindingRecord& session : page.sessions)
       visit(operations::DescribeEndedSession(session));
     completeness.Update(page.completeness);
