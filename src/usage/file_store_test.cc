@@ -1,6 +1,7 @@
 #include "usage/file_store.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <thread>
 
@@ -148,6 +149,25 @@ TEST_F(FileStoreTest, ClockStepBeyondTheRetentionDeletesNothingAndCountsFollowIt
   AddBytes(9s, 100);
   EXPECT_THAT(ListBytesByMinute(files_), ElementsAre(std::pair(0, 101), std::pair(kYear, 10)));
   EXPECT_EQ(recorder_.GetOpenMinute(), kHourStart);
+}
+
+// A known issue.
+TEST_F(FileStoreTest, CountsSurviveAClockThatIsBehindByMoreThanTheRetention) {
+  constexpr int kToday = 12;
+  constexpr int kRetentionDays = 2;
+  const auto count_and_sum_bytes = [&](int day, uint64_t byte_count) {
+    AddBytes(day * 24h + 10s, byte_count);
+    AddBytes(kToday * 24h + 20s, 0);
+    EXPECT_TRUE(files_.Save().ok());
+    files_.ExpireFiles(kHourStart + (kToday - kRetentionDays) * kMinutesPerDay, kRetentionDays);
+    uint64_t sum = 0;
+    for (const auto& [minute, bytes] : ListBytesByMinute(files_)) sum += bytes;
+    return sum;
+  };
+  for (int day = kToday - kRetentionDays; day <= kToday; ++day) AddBytes(day * 24h + 10s, 1);
+  ASSERT_EQ(count_and_sum_bytes(kToday - 1, 10), 13);
+  const uint64_t byte_count = count_and_sum_bytes(kToday - 10, 100);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(byte_count, 113), "byte_count");
 }
 
 TEST_F(FileStoreTest, ExpiryFreesADiskThatRefusesWrites) {

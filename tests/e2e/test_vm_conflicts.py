@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from harness.api import Api
+from harness.known_issues import check_promise, known_issue
 from harness.vms import configure_vms
 
 SHARDS = ("shard-0", "shard-1")
@@ -39,6 +40,30 @@ def test_attach_is_refused_until_etcd_is_repaired(start_cluster):
     cluster.start_node("etcd-0")
     result = attach_vm(cluster, 4, "10.0.0.2")  # That of VM 1000 on host-0.
     assert result.returncode == 1 and "etcd has lost data" in result.stderr
+
+
+@known_issue("only stopped nodes know the VM record that the restore has lost")
+def test_attach_after_a_restore_with_stopped_shards_takes_no_used_address(start_cluster, tmp_path):
+    cluster = start_cluster(shards=2, tenants=1)
+    data_directory = cluster.state_directory / "nodes/etcd-0/data"
+    cluster.stop_node("etcd-0")
+    shutil.copytree(data_directory, tmp_path / "backup")
+    cluster.start_node("etcd-0")
+    cluster.wait_until_healthy()
+    cluster.run("vm", "attach", 3, "--tenant=1", "--address=10.0.0.7", "--host=host-0",
+                "--device=tun3")
+    cluster.run("cluster", "kill", "host-0")  # Its agent would report VM 3.
+    assert "VM 3" in attach_vm(cluster, 4, "10.0.0.7").stderr
+
+    for shard in SHARDS:
+        cluster.run("cluster", "kill", shard)
+    cluster.crash_node("etcd-0")
+    shutil.rmtree(data_directory)
+    shutil.copytree(tmp_path / "backup", data_directory)
+    cluster.start_node("etcd-0")
+    result = attach_vm(cluster, 4, "10.0.0.7")
+    assert result.returncode == 1  # No shard can accept the attachment.
+    check_promise("host-1 has VM 4" not in result.stderr, "VMs 3 and 4 have one address")
 
 
 def test_host_is_not_deleted_during_an_attach(start_cluster):
