@@ -40,7 +40,7 @@ A repeated attach sends the attachment that the host already has. It used to iss
 ## The detach
 
 It asks the recorded host, and the others only if that does not settle it: no record, no etcd, or a host that may hold an older attachment. The API never asks
-the others. A detach that has not asked everyone raises the ended move counter to the current time, so it also ends an attachment that an interrupted move left elsewhere.
+the others. A detach that has not asked everyone raises the ended move counter to the current time, so it also ends an unrecorded attachment of an earlier second. [An interrupted move](bug-interrupted-move.md) needs more.
 
 The agent marks a device that it creates with an interface alias, and deletes only such a device. A flag in the saved attachments would have changed their
 format, and been wrong after someone replaced the device.

@@ -25,11 +25,6 @@ absl::StatusOr<Endpoint> WaitForHostEndpoint(OperatorClient& client, HostId host
   return endpoint;
 }
 
-// Whether the host or its disk has not answered, and so may yet apply the request.
-bool MayTakeEffectLater(const absl::Status& status) {
-  return absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status);
-}
-
 // EBUSY shares its status code with other causes, such as a missing state_directory.
 bool IsDeviceBusy(const absl::Status& status) {
   return std::string(status.message()).ends_with(std::generic_category().message(EBUSY));
@@ -129,11 +124,17 @@ absl::Status RefreshAttachment(OperatorClient& client, VmRecorder& recorder,
     RETURN_IF_ERROR(SendAttachment(client, {token, vm.config.device}, &old_token));
     if (transfer) transfer_status = transfer->Finish(recorder);
   }
+  // The move's own command would skip the connections once the destination is recorded.
+  if (record != nullptr && IsPendingMove(*record, token)) {
+    return FinishPendingMove(client, recorder, *record, token, token.host);
+  }
   if (!vm.HasState(AttachmentState::kNoDevice)) RETURN_IF_ERROR(WaitForAcceptance(client, token));
   store::VmRecord expected_record = MakeVmRecord(token);
   if (record != nullptr) {
     expected_record.write_time_us = record->write_time_us;
     expected_record.is_retained = record->is_retained;
+    expected_record.pending_host = record->pending_host;
+    expected_record.pending_move_counter = record->pending_move_counter;
   }
   if (record == nullptr || *record != expected_record) {
     RETURN_IF_ERROR(CommitReplacement(client, recorder, token, old_token, /*is_retained=*/false));
@@ -142,6 +143,10 @@ absl::Status RefreshAttachment(OperatorClient& client, VmRecorder& recorder,
 }
 
 }  // namespace
+
+bool MayTakeEffectLater(const absl::Status& status) {
+  return absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status);
+}
 
 absl::Status CheckSignature(const wire::KeyRing& keys, const wire::Attachment& attachment) {
   if (wire::VerifyAttachment(keys, attachment)) return absl::OkStatus();
@@ -165,10 +170,27 @@ absl::Status CommitReplacement(OperatorClient& client, VmRecorder& recorder,
 }
 
 tunnel::AttachmentToken IssueAttachment(const wire::Key& key, wire::Attachment attachment,
-                                        Endpoint host_endpoint) {
+                                        Endpoint host_endpoint, VmRecorder* recorder) {
   attachment.move_counter =
       std::max(attachment.move_counter + 1, static_cast<uint32_t>(std::time(nullptr)));
+  if (recorder != nullptr) attachment = recorder->RecordPendingMove(attachment);
   return tunnel::IssueToken(key, attachment, host_endpoint);
+}
+
+absl::Status FinishPendingMove(OperatorClient& client, VmRecorder& recorder,
+                               const store::VmRecord& record, const tunnel::AttachmentToken& token,
+                               HostId next_host) {
+  if (next_host == token.host) RETURN_IF_ERROR(WaitForAcceptance(client, token));
+  const wire::Attachment source = ToAttachment(record);
+  const auto device_action = next_host == source.host ? DeviceAction::kKeep : DeviceAction::kDelete;
+  // Like any attach, it does without the flow entries of a host that is down.
+  const bool has_source_ended = RemoveFromHost(client, source, device_action).ok();
+  absl::Status transfer_status =
+      has_source_ended ? FlowTransfer(client, source, token).Finish(recorder) : absl::OkStatus();
+  const bool is_retained =
+      !has_source_ended || MayHaveUnsavedRemoval(client, {ToString(source.host)});
+  RETURN_IF_ERROR(CommitReplacement(client, recorder, token, source, is_retained));
+  return transfer_status;
 }
 
 absl::StatusOr<AttachedVm> FindCurrentAttachment(OperatorClient& client, VmId vm) {
@@ -188,7 +210,7 @@ absl::StatusOr<AttachedVm> FindCurrentAttachment(OperatorClient& client, VmId vm
 }
 
 absl::Status MoveVm(OperatorClient& client, VmRecorder& recorder, const AttachedVm& source,
-                    config::VmConfig destination) {
+                    config::VmConfig destination, bool requires_store) {
   const wire::Attachment& old_attachment = source.config.attachment;
   tunnel::AttachmentToken& token = destination.attachment;
   if (source.IsSuperseded(nullptr)) return MakeSupersededError(token.vm);
@@ -203,7 +225,17 @@ absl::Status MoveVm(OperatorClient& client, VmRecorder& recorder, const Attached
   if (!endpoint.ok()) return make_unmoved_error(endpoint.status());
   ASSIGN_OR_RETURN(const wire::Key key,
                    SelectSigningKey(client, {old_attachment.host, token.host}));
-  token = IssueAttachment(key, token, *endpoint);
+  VmRecorder optional_recorder(client, kStatusTimeout);
+  VmRecorder& first_recorder = requires_store ? recorder : optional_recorder;
+  absl::Status transfer_status;
+  if (const auto record = first_recorder.ReadRecord(token.vm);
+      record && IsPendingMove(*record, old_attachment)) {
+    transfer_status =
+        FinishPendingMove(client, recorder, *record, source.config.attachment, token.host);
+    if (!absl::IsDataLoss(transfer_status)) RETURN_IF_ERROR(transfer_status);
+  }
+  token = IssueAttachment(key, token, *endpoint, &first_recorder);
+  if (requires_store && !recorder.GetError().ok()) return make_unmoved_error(recorder.GetError());
 
   FlowTransfer transfer(client, old_attachment, token);
   absl::Status status = SendAttachment(client, destination);
@@ -214,6 +246,7 @@ absl::Status MoveVm(OperatorClient& client, VmRecorder& recorder, const Attached
     if (!removal.ok() && !absl::IsUnavailable(removal)) return make_unmoved_error(removal);
     status = SendAttachment(client, destination);
   } else if (!status.ok() && !MayTakeEffectLater(status)) {
+    first_recorder.CancelPendingMove(token);
     return make_unmoved_error(status);
   }
   if (status.ok()) status = WaitForAcceptance(client, token);
@@ -233,8 +266,7 @@ absl::Status MoveVm(OperatorClient& client, VmRecorder& recorder, const Attached
   }
   // The shards refuse the old attachment from now on, and `vm refresh` removes it if this fails.
   const bool may_remain_on_source = token.host != old_attachment.host && !transfer.RemoveSource();
-  // The first access to etcd, so that the VM does not wait for it.
-  absl::Status transfer_status = transfer.Finish(recorder);
+  transfer_status.Update(transfer.Finish(recorder));
   const bool is_retained =
       may_remain_on_source || MayHaveUnsavedRemoval(client, {ToString(old_attachment.host)});
   RETURN_IF_ERROR(CommitReplacement(client, recorder, token, old_attachment, is_retained));

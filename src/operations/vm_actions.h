@@ -10,6 +10,9 @@ namespace shardnat::operations {
 // For how long a command repeats a request that a host does not answer.
 inline constexpr Duration kHostTimeout = 10s;
 
+// Whether the host or its disk has not answered, and so may yet apply the request.
+bool MayTakeEffectLater(const absl::Status& status);
+
 absl::Status CheckSignature(const wire::KeyRing& keys, const wire::Attachment& attachment);
 
 // Records `token`, which was issued to replace `replaced`. If another command has meanwhile
@@ -19,16 +22,23 @@ absl::Status CommitReplacement(OperatorClient& client, VmRecorder& recorder,
                                const wire::Attachment& replaced, bool is_retained);
 
 // Raises the move counter to at least the Unix time in seconds, so that the result also supersedes
-// an attachment that is on an unreachable host.
+// an attachment that is on an unreachable host. With `recorder`, it becomes the VM's pending move.
 tunnel::AttachmentToken IssueAttachment(const wire::Key& key, wire::Attachment attachment,
-                                        Endpoint host_endpoint);
+                                        Endpoint host_endpoint, VmRecorder* recorder = nullptr);
+
+// Does the remaining steps of the pending move of `record`, whose destination has `token`, for a
+// command that wants the VM on `next_host`. Its first command may have died, or may still run.
+absl::Status FinishPendingMove(OperatorClient& client, VmRecorder& recorder,
+                               const store::VmRecord& record, const tunnel::AttachmentToken& token,
+                               HostId next_host);
 
 // Does not wait for silent hosts if another has the accepted attachment that etcd has recorded.
 absl::StatusOr<AttachedVm> FindCurrentAttachment(OperatorClient& client, VmId vm);
 // If `destination` fails, leaves the VM at `source`, or where another command has meanwhile put it.
-// Fails with kDataLoss if the VM has moved without its flow entries.
+// Fails with kDataLoss if the VM has moved without its flow entries. Unless `requires_store`, it
+// goes on if etcd does not record the pending move in a short time.
 absl::Status MoveVm(OperatorClient& client, VmRecorder& recorder, const AttachedVm& source,
-                    config::VmConfig destination);
+                    config::VmConfig destination, bool requires_store = false);
 
 // Call it after the installation of `vm`. A `vm refresh` that has run since the selection of the
 // key has not seen this attachment, so it is issued again if a newer key is now usable.

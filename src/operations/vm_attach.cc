@@ -16,9 +16,7 @@ namespace {
 using host::AttachmentState;
 using store::VmRecord;
 
-wire::Attachment ToAttachment(const VmRecord& record) {
-  return {record.id, record.tenant, record.inside_address, record.host, record.move_counter};
-}
+constexpr int kMaxAttachAttemptCount = 4;
 
 absl::Status CheckHostLacksVm(OperatorClient& client, const wire::Attachment& attachment) {
   const auto vms = FetchHostVms(client, attachment.host);
@@ -28,7 +26,7 @@ absl::Status CheckHostLacksVm(OperatorClient& client, const wire::Attachment& at
       ToNumber(attachment.vm), ToString(attachment.host));
 }
 
-// One call of AttachVm().
+// One attempt of AttachVm().
 class Attach {
  public:
   Attach(OperatorClient& client, const config::VmConfig& vm, const AttachOptions& options)
@@ -38,9 +36,18 @@ class Attach {
     RETURN_IF_ERROR(InspectHost());
     ASSIGN_OR_RETURN(key_, SelectSigningKey(client_, {vm_.attachment.host}));
     RETURN_IF_ERROR(ClaimRecord());
+    if (const std::optional<tunnel::AttachmentToken> pending = FetchPendingAttachment()) {
+      is_outdated_ = true;
+      RETURN_IF_ERROR(FinishPendingMove(client_, recorder_, record_, *pending, added_.host));
+      RETURN_IF_ERROR(recorder_.GetError());
+      return absl::AbortedError("other commands keep moving the VM");
+    }
     RETURN_IF_ERROR(is_new_ ? InstallFirstAttachment() : ReplaceAttachment());
     return is_new_;
   }
+
+  // Whether the VM has changed since Run() inspected it, so that another attempt can succeed.
+  bool IsOutdated() const { return is_outdated_; }
 
  private:
   // It comes before the write to etcd, so a silent host leaves no record, and no record supersedes
@@ -74,15 +81,28 @@ class Attach {
     return absl::OkStatus();
   }
 
-  absl::Status Install(const config::VmConfig& vm) {
-    return InstallAttachment(client_, vm, options_.host_timeout, /*replaced=*/nullptr,
-                             &connection_);
+  // Returns the attachment of the record's pending move, if its host has that.
+  std::optional<tunnel::AttachmentToken> FetchPendingAttachment() {
+    if (!record_.HasPendingMove()) return std::nullopt;
+    const auto vms = FetchHostVms(client_, record_.pending_host);
+    const absl::StatusOr<AttachedVm> vm = vms.ok() ? VmList{*vms}.FindVm(added_.id) : vms.status();
+    const absl::StatusOr<wire::KeyRing> keys = ReadClusterKeys(client_.GetConfig());
+    const bool is_installed = vm.ok() && IsPendingMove(record_, vm->config.attachment) &&
+                              !vm->IsSuperseded(nullptr) && keys.ok() &&
+                              CheckSignature(*keys, vm->config.attachment).ok();
+    return is_installed ? std::optional(vm->config.attachment) : std::nullopt;
   }
 
-  tunnel::AttachmentToken IssueToken(uint32_t superseded_move_counter) const {
+  absl::Status Install(const config::VmConfig& vm,
+                       const tunnel::AttachmentToken* replaced = nullptr) {
+    return InstallAttachment(client_, vm, options_.host_timeout, replaced, &connection_);
+  }
+
+  tunnel::AttachmentToken IssueToken(uint32_t superseded_move_counter,
+                                     VmRecorder* recorder = nullptr) const {
     wire::Attachment attachment = vm_.attachment;
     attachment.move_counter = superseded_move_counter;
-    return IssueAttachment(key_, attachment, endpoint_);
+    return IssueAttachment(key_, attachment, endpoint_, recorder);
   }
 
   // Unless the VM has an attached record, writes one and reserves its address. Sets `record_`.
@@ -117,9 +137,10 @@ class Attach {
   // has changed the record.
   absl::Status InstallFirstAttachment() {
     absl::Status status = Install({token_, vm_.device});
+    if (status.ok()) return UpdateSigningKey(client_, recorder_, {token_, vm_.device});
     if (absl::IsAborted(status))
       RemoveFromHost(client_, token_, DeviceAction::kDelete).IgnoreError();
-    if (status.ok() || !CheckHostLacksVm(client_, token_).ok()) return status;
+    if (!CheckHostLacksVm(client_, token_).ok()) return status;
     const bool may_be_on_host =
         absl::IsDeadlineExceeded(status) || MayHaveUnsavedRemoval(client_, {ToString(token_.host)});
     if (recorder_.ReadRecord(token_.vm) == record_) {
@@ -140,24 +161,32 @@ class Attach {
     }
     uint32_t move_counter = record_.move_counter;
     if (present_) move_counter = std::max(move_counter, present_->config.attachment.move_counter);
-    tunnel::AttachmentToken token = IssueToken(move_counter);
     const bool is_repetition =
-        present_ && !changes_host && present_->config.device == vm_.device &&
+        present_ && !changes_host && !record_.HasPendingMove() &&
+        present_->config.device == vm_.device &&
         MakeVmRecord(present_->config.attachment).host_endpoint == endpoint_ &&
         present_->config.attachment.move_counter == record_.move_counter &&
         !present_->HasState(AttachmentState::kNeedsRefresh);
     if (is_repetition) {
       // With the same attachment, the host only creates a device that has been deleted.
-      return Install(present_->config);
+      absl::Status status = Install(present_->config, &present_->config.attachment);
+      is_outdated_ = absl::IsAborted(status);
+      return status;
     }
+    const tunnel::AttachmentToken token = IssueToken(move_counter, &recorder_);
+    RETURN_IF_ERROR(recorder_.GetError());
     std::optional<FlowTransfer> transfer;
     if (present_ && present_->HasState(AttachmentState::kAccepted)) {
       transfer.emplace(client_, present_->config.attachment, token);
     }
-    RETURN_IF_ERROR(Install({token, vm_.device}));
+    if (absl::Status status = Install({token, vm_.device}); !status.ok()) {
+      if (!MayTakeEffectLater(status)) recorder_.CancelPendingMove(token);
+      return status;
+    }
     const absl::Status transfer_status = transfer ? transfer->Finish(recorder_) : absl::OkStatus();
     RETURN_IF_ERROR(
         CommitReplacement(client_, recorder_, token, ToAttachment(record_), changes_host));
+    RETURN_IF_ERROR(UpdateSigningKey(client_, recorder_, {token, vm_.device}));
     RETURN_IF_ERROR(transfer_status);
     return recorder_.GetError();
   }
@@ -168,7 +197,7 @@ class Attach {
     RETURN_IF_ERROR(CheckSameIdentity(existing, added_));
     config::VmConfig destination{source.config.attachment, vm_.device};
     destination.attachment.host = added_.host;
-    RETURN_IF_ERROR(MoveVm(client_, recorder_, source, destination));
+    RETURN_IF_ERROR(MoveVm(client_, recorder_, source, destination, /*requires_store=*/true));
     return recorder_.GetError();
   }
 
@@ -182,6 +211,7 @@ class Attach {
   Endpoint endpoint_;
   std::optional<AttachedVm> present_;  // The VM's attachment that the host has already.
   bool is_new_ = false;                // Whether `record_` is that of `token_`, which no host has.
+  bool is_outdated_ = false;
   tunnel::AttachmentToken token_;
   VmRecord record_;
 };
@@ -201,10 +231,15 @@ Search SearchHosts(OperatorClient& client, VmId vm, const std::optional<VmRecord
     if (vms.ok()) search.list.vms = *vms;
     const absl::StatusOr<AttachedVm> found = search.list.FindVm(vm);
     search.is_conclusive = !record->is_retained && found.ok() && !found->IsSuperseded(&*record);
+    if (record->HasPendingMove() && record->pending_host != record->host) {
+      const auto moved_vms = FetchHostVms(client, record->pending_host);
+      if (moved_vms.ok()) std::ranges::copy(*moved_vms, std::back_inserter(search.list.vms));
+      search.is_conclusive = false;
+    }
   }
   if (search.is_conclusive || !may_ask_all_hosts) return search;
   VmList list = ListVms(client);
-  const bool have_all_answered = list.unreachable_hosts.empty();
+  const bool have_all_answered = list.HaveAllHostsAnswered();
   return {std::move(list), /*has_asked_all_hosts=*/true, have_all_answered};
 }
 
@@ -212,7 +247,18 @@ Search SearchHosts(OperatorClient& client, VmId vm, const std::optional<VmRecord
 
 absl::StatusOr<bool> AttachVm(OperatorClient& client, const config::VmConfig& vm,
                               const AttachOptions& options) {
-  return Attach(client, vm, options).Run();
+  absl::Status transfer_status;  // Of a move that another command began.
+  for (int attempt_count = 1;; ++attempt_count) {
+    Attach attach(client, vm, options);
+    absl::StatusOr<bool> is_new = attach.Run();
+    const bool has_lost_flows = absl::IsDataLoss(is_new.status());
+    if (is_new.ok()) RETURN_IF_ERROR(transfer_status);
+    if (!attach.IsOutdated() || attempt_count == kMaxAttachAttemptCount ||
+        !(has_lost_flows || absl::IsAborted(is_new.status()))) {
+      return is_new;
+    }
+    if (has_lost_flows) transfer_status = is_new.status();
+  }
 }
 
 absl::StatusOr<wire::Attachment> DetachVm(OperatorClient& client, VmId vm,
@@ -258,6 +304,9 @@ absl::StatusOr<wire::Attachment> DetachVm(OperatorClient& client, VmId vm,
   } else if (record && !found.ok()) {
     former_hosts = {ToString(record->host)};
   }
+  // The request of a pending move may yet reach its host.
+  is_retained |=
+      record && record->HasPendingMove() && record->pending_move_counter > attachment.move_counter;
   is_retained = is_retained || MayHaveUnsavedRemoval(client, former_hosts);
   wire::Attachment ended = attachment;
   // A host that has not answered may have an unrecorded attachment, such as that of an interrupted

@@ -19,6 +19,15 @@ store::VmRecord MakeVmRecord(const tunnel::AttachmentToken& token) {
           .key_id = ToNumber(keys.key_id)};
 }
 
+wire::Attachment ToAttachment(const store::VmRecord& record) {
+  return {record.id, record.tenant, record.inside_address, record.host, record.move_counter};
+}
+
+bool IsPendingMove(const store::VmRecord& record, const wire::Attachment& attachment) {
+  return record.HasPendingMove() && record.pending_host == attachment.host &&
+         record.pending_move_counter == attachment.move_counter;
+}
+
 const store::HostRecord* ReadDeletedHost(OperatorClient& client, etcd::KeyReader& reader,
                                          HostId host) {
   if (!client.FindRegisteredHost(ToString(host))) return nullptr;
@@ -37,6 +46,36 @@ store::VmTable VmRecorder::ReadTable() {
   return state.ok() ? (*state)->vms : store::VmTable();
 }
 
+wire::Attachment VmRecorder::RecordPendingMove(const wire::Attachment& next) {
+  wire::Attachment result = next;
+  UpdateRecord(next.vm, [&](const store::VmRecord* current) -> std::optional<store::VmRecord> {
+    result = next;
+    if (current == nullptr || current->is_detached || current->move_counter >= next.move_counter) {
+      return std::nullopt;
+    }
+    store::VmRecord record = *current;
+    // Concurrent moves to one host share their attachment.
+    const bool changes_host = record.HasPendingMove() && record.pending_host != next.host;
+    result.move_counter =
+        std::max(next.move_counter, record.pending_move_counter + (changes_host ? 1 : 0));
+    record.is_retained |= changes_host;
+    record.pending_host = next.host;
+    record.pending_move_counter = result.move_counter;
+    return record;
+  });
+  return result;
+}
+
+void VmRecorder::CancelPendingMove(const wire::Attachment& next) {
+  UpdateRecord(next.vm, [&](const store::VmRecord* current) -> std::optional<store::VmRecord> {
+    if (current == nullptr || !IsPendingMove(*current, next)) return std::nullopt;
+    store::VmRecord record = *current;
+    record.pending_host = {};
+    record.pending_move_counter = 0;
+    return record;
+  });
+}
+
 std::optional<store::VmRecord> VmRecorder::RecordAttachment(const tunnel::AttachmentToken& token,
                                                             bool is_retained,
                                                             const wire::Attachment* replaced) {
@@ -48,6 +87,10 @@ std::optional<store::VmRecord> VmRecorder::RecordAttachment(const tunnel::Attach
         const bool is_detached = replaced != nullptr && current->is_detached &&
                                  current->Supersedes(MakeVmRecord({*replaced}));
         if (is_detached || current->Supersedes(record)) return std::nullopt;
+        if (current->pending_move_counter > record.move_counter) {
+          record.pending_host = current->pending_host;
+          record.pending_move_counter = current->pending_move_counter;
+        }
         return record;
       });
 }
@@ -61,6 +104,11 @@ std::optional<store::VmRecord> VmRecorder::RecordDetach(const wire::Attachment& 
     if (current != nullptr && current->is_detached && current->move_counter > record.move_counter) {
       record.move_counter = current->move_counter;
       record.is_retained |= current->is_retained;
+    }
+    if (current != nullptr && current->move_counter <= record.move_counter &&
+        current->pending_move_counter > record.move_counter) {
+      record.move_counter = current->pending_move_counter;
+      record.is_retained = true;
     }
     return record;
   });

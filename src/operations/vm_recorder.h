@@ -11,6 +11,9 @@ namespace shardnat::operations {
 
 // The record of `token`, without a write time.
 store::VmRecord MakeVmRecord(const tunnel::AttachmentToken& token);
+wire::Attachment ToAttachment(const store::VmRecord& record);
+// Whether `attachment` is the destination of the pending move of `record`.
+bool IsPendingMove(const store::VmRecord& record, const wire::Attachment& attachment);
 
 // Returns null unless `host` has registered through the API, and has been deleted. A deletion looks
 // for VMs after its write, so it sees every record whose transaction has found no deleted host.
@@ -30,6 +33,12 @@ class VmRecorder {
   std::optional<store::VmRecord> ReadRecord(VmId vm);
   // The records of all VMs.
   store::VmTable ReadTable();
+  // Makes `next` the VM's pending move, before any host has it, so that later commands can finish
+  // or supersede it. Returns `next`, with a greater move counter if an earlier pending move needs
+  // that.
+  wire::Attachment RecordPendingMove(const wire::Attachment& next);
+  // For a pending move that its host has refused.
+  void CancelPendingMove(const wire::Attachment& next);
   // These return the VM's record after the call, or nullopt after an error.
   // Writes nothing if the record supersedes `token`, or is a detach of the attachment `replaced`.
   // Keeps store::VmRecord::is_retained if the VM's record has it.
@@ -37,7 +46,7 @@ class VmRecorder {
                                                   bool is_retained = false,
                                                   const wire::Attachment* replaced = nullptr);
   // Ends the VM's sessions, unless it has an attachment with a greater move counter than
-  // `attachment`. See store::VmRecord::is_retained.
+  // `attachment`. It also ends a pending move. See store::VmRecord::is_retained.
   std::optional<store::VmRecord> RecordDetach(const wire::Attachment& attachment, bool is_retained);
 
   const absl::Status& GetError() const { return error_; }

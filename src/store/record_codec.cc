@@ -469,6 +469,8 @@ Transaction::Write EncodePage(std::string key, const VmPage& page) {
     vm.set_move_counter(record.move_counter);
     vm.set_key_id(record.key_id);
     vm.set_retained(record.is_retained);
+    vm.set_pending_host(ToNumber(record.pending_host));
+    vm.set_pending_move_counter(record.pending_move_counter);
   }
   return MakeWrite(std::move(key), message.SerializeAsString());
 }
@@ -493,7 +495,9 @@ absl::StatusOr<VmPage> DecodePage(const KeyValue& entry, std::string_view key_pr
          .host_endpoint = {{vm.host_address()}, static_cast<uint16_t>(vm.host_port())},
          .move_counter = vm.move_counter(),
          .key_id = static_cast<uint16_t>(vm.key_id()),
-         .is_retained = vm.retained()});
+         .is_retained = vm.retained(),
+         .pending_host = HostId{vm.pending_host()},
+         .pending_move_counter = vm.pending_move_counter()});
     if (get_page_id(records->back()) != page_id) return MakeMalformedError(entry);
   }
   return VmPage{page_id, message.forgotten_time_us(), std::move(records), entry.revision};

@@ -37,7 +37,11 @@ struct VmRecord {
   // A host may still have an attachment of the VM that has ended. The page never forgets a detach
   // with this flag.
   bool is_retained = false;
+  // The next attachment, which a command has begun to install. Only commands read these two.
+  HostId pending_host{};
+  uint32_t pending_move_counter = 0;
 
+  bool HasPendingMove() const { return pending_move_counter > move_counter; }
   // Whether this record ends the attachment in `other`, of the same VM. Of two hosts with one move
   // counter the greater endpoint wins, as in shard::VmDirectory.
   bool Supersedes(const VmRecord& other) const {

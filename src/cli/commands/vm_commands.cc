@@ -39,6 +39,7 @@ void PrintChange(const Context& context, const wire::Attachment& attachment, con
 }
 
 absl::Status RunList(const Context& context, OperatorClient& client, const VmConfig&) {
+  absl::Status listing_status = CheckAllHostsAreKnown(client);
   const operations::VmList list = ListVms(client);
   nlohmann::json vms = nlohmann::json::array();
   Table table(
@@ -68,7 +69,7 @@ absl::Status RunList(const Context& context, OperatorClient& client, const VmCon
   if (!list.unreachable_hosts.empty()) {
     fmt::print(stderr, "No answer from {}.\n", fmt::join(list.unreachable_hosts, ", "));
   }
-  return absl::OkStatus();
+  return listing_status;
 }
 
 absl::Status RunAttach(const Context& context, OperatorClient& client,
@@ -136,7 +137,6 @@ absl::Status RunSign(const Context& context, OperatorClient& client, const VmArg
 absl::Status RunRefresh(const Context& context, OperatorClient& client, const VmConfig&) {
   VmRecorder recorder(client);
   ASSIGN_OR_RETURN(const size_t count, RefreshAttachments(client, recorder));
-  WarnIfUnrecorded(recorder);
   context.PrintResult({{"vm_count", count}},
                       fmt::format("Signed {} attachments with the newest key.", count));
   return absl::OkStatus();
