@@ -5,13 +5,16 @@ A moved guest with `arp_ignore=2` never answered the gateway. A guest that retur
 
 **Cause.** The agent sent ARP requests only until any frame had shown an address, and kept that address across a detach. The requests come from 169.254.0.1, which is outside the guest's subnet.
 
-**Fix.** A detach forgets the address. The agent asks at each maintenance while the address is unknown or new, and then at doubling intervals up to 5 s. A VM that has flows and has sent no frame also gets an ARP probe,
-which Linux answers whatever its `arp_ignore` and `rp_filter` are, up to `arp_ignore=2`. Replies go on to the bridge until the interval is 5 s, so the bridge learns the VM's port.
+**Fix.** A detach forgets the address. The agent asks at each maintenance while the address is unknown or new, and then at doubling intervals up to 5 s. It asks the known address first,
+and only the first reply counts. A move carries the address along. Replies go on to the bridge until the interval is 5 s, so the bridge learns the VM's port.
 
 **A wrong guess.** I first consumed every reply, because the bridge floods it. That flood is what tells the other hosts where a migrated VM is.
 
+**Two regressions of the first fix,** found by a model tester of it. It sent an ARP probe to a silent VM with flows, which a guest that booted after a move took for a conflict, so that it had no address.
+And every reply counted, so a guest's macvlan device took the replies of an idle connection.
+
 **Rejected.** Learning only from frames with the VM's IP address: the RARP frame is usually right, and earlier. Probes for every VM: a guest that is acquiring its address takes one for a conflict (RFC 5227).
 
-**Cost.** One ARP request and reply for each `--tap` VM every 5 s.
+**Cost.** Two ARP requests and their replies for each `--tap` VM every 5 s.
 
 **Tests.** `test_vm_frames.py`.

@@ -26,4 +26,6 @@ If a tunnel's outer checksum happens to equal the pseudo-header's sum, the packe
 **What failed.** The tester's VXLAN script fails on Linux 7.3 even without offloads, because the tunnels there also use the upper port of `srcport`. My first test rewrote the guest's source port with nftables,
 which breaks the outer checksum while the inner one is unfinished, and so failed with the fix too. It now rewrites the replies instead.
 
+I also removed the agent's segmentation of UDP as unused. A model tester of the fix then lost about 200 datagrams in an upgrade, which the programs of 0.7.0 had queued, so it is back.
+
 Tests: `tests/e2e/test_offloads.py`, `KernelTellsUdpFragmentationFromSegmentation` and `KernelFinishesATunneledChecksumBeforeTheCopy`. The last two also run on Debian's kernel.

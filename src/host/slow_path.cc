@@ -37,7 +37,9 @@ void SlowPath::ForwardVmPacket(Time now, const AttachedVm& vm, const AgentEvent&
   }
   if (event.segment_size != 0) {
     const packet::LargePacket large{packet::ParsePacket(packet), event.segment_size};
-    if (large.view.kind != PacketKind::kTcp || large.CountSegments() > kMaxSegmentCount) {
+    // UDP is in the pinned queue only from the programs of 0.7.0, during an upgrade.
+    if ((large.view.kind != PacketKind::kTcp && large.view.kind != PacketKind::kUdp) ||
+        large.CountSegments() > kMaxSegmentCount) {
       return tables_.counters().Add(HostDrop::kMalformedPacket);
     }
   }

@@ -100,6 +100,7 @@ FlowTransfer::FlowTransfer(OperatorClient& client, const wire::Attachment& sourc
   // The VM must not wait for a source that has died, and Finish() copies these tuples again.
   uint64_t dropped_count = 0;
   VisitPages(client, source, [&](json& page) {
+    mac_address_ = GetCount(page, "mac_address");
     return ImportFlows(client, destination, page, "admitted_tuples", dropped_count);
   }).IgnoreError();
 }
@@ -155,7 +156,8 @@ absl::Status FlowTransfer::CopyFlows(VmRecorder& recorder, const wire::Attachmen
   };
   RETURN_IF_ERROR(VisitPages(client_, source_, import_page,
                              [this](const Request& request) { return RetryRequest(request); }));
-  RETURN_IF_ERROR(CallHost(client_, destination_, "finish-import").status());
+  RETURN_IF_ERROR(
+      CallHost(client_, destination_, "finish-import", {{"mac_address", mac_address_}}).status());
   if (dropped_count == 0) return absl::OkStatus();
   return MakeError(absl::StatusCode::kResourceExhausted,
                    "{} of them exceed its flow_capacity or vm_limits.flow_count", dropped_count);

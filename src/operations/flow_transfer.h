@@ -28,8 +28,9 @@ class FlowTransfer {
   OperatorClient& client_;
   const wire::Attachment source_;
   const wire::Attachment destination_;
-  absl::Status status_;     // The first error that prevents the copy.
-  Time deadline_ = kNever;  // For all retries together.
+  uint64_t mac_address_ = 0;  // The VM's, if the source knows it. A quiet guest does not show it.
+  absl::Status status_;       // The first error that prevents the copy.
+  Time deadline_ = kNever;    // For all retries together.
 };
 
 // Has the host of `attachment` end the sessions of its quiet connections, and waits for that. It

@@ -46,6 +46,9 @@ class HostServer final : public CoreServer<host::HostAgent, config::HostConfig> 
   bool HasUnsavedState() const;
   // The agent's, in which a VM without a device has that state unless shards have rejected it.
   absl::StatusOr<host::HostStatus> GetAgentStatus();
+  // See host::KernelDataPath.
+  uint64_t GetMacAddress(VmId vm) { return data_path_->GetMacAddress(vm); }
+  void SuggestMacAddress(VmId vm, uint64_t address) { data_path_->SuggestMacAddress(vm, address); }
 
   // Each is empty if there is none.
   struct KernelReport {

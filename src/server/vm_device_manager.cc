@@ -24,7 +24,12 @@ absl::Status VmDeviceManager::LoadVms(const std::vector<config::VmConfig>& vms,
 
 void VmDeviceManager::ConnectDevices() {
   for (const auto& [id, device] : devices_) {
-    if (device.interface_index != 0) ReportError(ConnectVmDevice(device, data_path_));
+    if (device.interface_index == 0) continue;
+    const absl::StatusOr<IngressFilters> filters = data_path_.ReadFilters(device.interface_index);
+    if (filters.ok() && filters->HasEarlierFilter()) {
+      ReportRepair(device, "had an earlier filter, which no longer gets the gateway's frames");
+    }
+    ReportError(ConnectVmDevice(device, data_path_));
   }
   ReportError(data_path_.ReplaceVmPrograms());
   is_connected_ = true;

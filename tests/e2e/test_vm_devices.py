@@ -84,6 +84,18 @@ def test_filter_that_is_added_without_an_agent_gets_no_frame_first(cluster, add_
     wait_for_egress(cluster, guest)
 
 
+def test_start_reports_an_earlier_filter(cluster, add_guest):
+    guest = add_guest(7)
+    attach_guest(cluster, 7)
+    cluster.stop_node("host-0")
+    run_script(cluster, "host-0", f"""
+        tc filter delete dev tap7 ingress
+        tc filter add dev tap7 ingress priority 1 {ACCEPT_ALL}""")
+    cluster.start_node("host-0")
+    wait_until(lambda: "host_device_repaired" in get_problems(cluster), "the repair is reported")
+    assert not reaches_host(cluster, guest)
+
+
 def test_route_to_a_router_through_a_vms_device_leaves_it_confined(cluster, add_guest):
     guest = add_guest(7)
     attach_guest(cluster, 7)

@@ -3,6 +3,7 @@
 import functools
 import socket
 import struct
+import time
 
 import pytest
 
@@ -52,7 +53,7 @@ def silence_guest(cluster, guest, arp_ignore):
 
 
 def forget_mac_address(cluster):
-    """As a move does. The VM keeps its flows."""
+    """Moves the VM to another device and back. It keeps its flows."""
     run_script(cluster, "host-0", "ip link add spare type veth peer name spare-peer")
     for device in ("spare", "tap7"):
         cluster.run("vm", "attach", 7, "--tenant=7", "--address=10.0.0.7", "--host=host-0",
@@ -65,6 +66,34 @@ def test_server_reaches_a_moved_vm_that_ignores_the_gateways_arp_requests(cluste
     client, server = connect_pair(cluster, guest)
     silence_guest(cluster, guest, arp_ignore=2)
     forget_mac_address(cluster)
+    assert_delivery(server, client)
+
+
+def test_moved_vm_gets_no_probe_that_would_conflict_with_its_own(cluster, add_guest):
+    guest = add_guest(7)
+    attach_guest(cluster, 7)
+    connect_pair(cluster, guest)
+    silence_guest(cluster, guest, arp_ignore=8)
+    with open_packet_socket(cluster, guest) as packet_socket:
+        forget_mac_address(cluster)
+        senders = {socket.inet_ntoa(packet_socket.recv(100)[28:32]) for _ in range(8)}
+    assert senders == {"169.254.0.1"}
+
+
+def test_guests_other_device_does_not_take_its_replies(cluster, add_guest):
+    guest = add_guest(7)
+    run_script(cluster, guest, """
+        sysctl net.ipv4.conf.all.rp_filter=2
+        ip link add second link eth0 type macvlan mode bridge
+        ip address add 10.0.0.200/32 dev second
+        ip link set second up""")
+    attach_guest(cluster, 7)
+    client, server = connect_pair(cluster, guest)
+    client.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, b"eth0")
+    with open_packet_socket(cluster, guest) as packet_socket:
+        for _ in range(4):
+            packet_socket.recv(100)
+    time.sleep(0.05)  # The guest answers a broadcast on that device from a work queue.
     assert_delivery(server, client)
 
 

@@ -67,7 +67,8 @@ void AddFlowTransferHandlers(Server& server, server::HostServer& node) {
         node.RunOnWorker(0, [&](HostAgent& agent, Time) { flows = agent.ExportFlows(key, page); }));
     return json{{"admitted_tuples", flows.admitted_tuples},
                 {"connections", flows.connections},
-                {"next_index", flows.next_index}};
+                {"next_index", flows.next_index},
+                {"mac_address", node.GetMacAddress(body.at("vm"))}};
   });
   server.AddCallHandler("/v1/vms/flows/start-import", [call_agent](const json& body) {
     const host::AttachmentKey key = ParseAttachmentKey(body);
@@ -94,6 +95,7 @@ void AddFlowTransferHandlers(Server& server, server::HostServer& node) {
         bool was_importing = false;
         RETURN_IF_ERROR(node.RunOnWorker(
             0, [&](HostAgent& agent, Time) { was_importing = agent.FinishImport(key); }));
+        node.SuggestMacAddress(body.at("vm"), body.value("mac_address", uint64_t{0}));
         if (!was_importing)
           return MakeFailedPrecondition("the agent has restarted, or the import has expired");
         return json::object();

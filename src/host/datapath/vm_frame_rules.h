@@ -40,6 +40,8 @@ struct FrameRules {
   bool is_tap;
   // The switch floods a reply to the gateway, and so learns a moved VM's port. It needs no more.
   bool is_announced;
+  // Only the first reply to a request counts, because a guest answers on each of its devices.
+  bool awaits_arp_reply;
 };
 
 // The start of a frame, padded with zeros.
@@ -89,16 +91,17 @@ class alignas(8) FrameHead {
   uint64_t GetSourceMac() const { return LoadMac(kMacSize); }
   bool IsForGatewayMac() const { return LoadMac(0) == kGatewayMacAddress; }
 
+  bool IsArpReplyToGateway() const {
+    return IsArp() && Load16(&bytes_[kArpOperationOffset]) == kArpReply && IsForGatewayMac();
+  }
+
   void SetBroadcastDestination() { StoreMac(0, kMacMask); }
   // Requires Class::kGatewayArpRequest.
   void ConvertToArpReply() {
     WriteArp(kArpReply, GetSourceMac(), Load32(&bytes_[kArpSenderOffset + kMacSize]));
   }
-  void WriteArpRequest(Ipv4Address target) { WriteArp(kArpRequest, kMacMask, target.value); }
-  // A request without a sender's address (RFC 5227).
-  void WriteArpProbe(Ipv4Address target) {
-    WriteArpRequest(target);
-    Store32(&bytes_[kArpSenderOffset + kMacSize], 0);
+  void WriteArpRequest(Ipv4Address target, uint64_t destination_mac = kMacMask) {
+    WriteArp(kArpRequest, destination_mac, target.value);
   }
 
   uint8_t* data() { return bytes_.data(); }

@@ -27,6 +27,8 @@ class IngressFilters {
 
   // That of the host's filter, if there is one.
   std::optional<IngressRole> FindOwnRole() const;
+  // Whether another tool's filter would get a VM's frames before the host's.
+  bool HasEarlierFilter() const { return !filters_.empty() && !IsOwn(filters_.front()); }
   // Fails if the program of a VM's device could only be installed at another tool's expense, or
   // would be deleted with that tool's qdisc.
   absl::Status CheckVmDeviceIsFree() const;

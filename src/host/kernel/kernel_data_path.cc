@@ -8,6 +8,8 @@
 #include <net/if.h>
 #include <sys/socket.h>
 
+#include <atomic>
+
 #include "absl/strings/numbers.h"
 #include "base/random.h"
 #include "base/status.h"
@@ -349,6 +351,14 @@ uint64_t KernelDataPath::GetMacAddress(VmId vm) {
   return device == nullptr ? 0 : tunnel::LoadShared(device->mac_address);
 }
 
+void KernelDataPath::SuggestMacAddress(VmId vm, uint64_t mac_address) {
+  constexpr uint64_t kMacMask = 0xffff'ffff'ffff;
+  VmDeviceEntry* device = FindDevice(vm);
+  if (device == nullptr || !device->rules.is_tap) return;
+  uint64_t expected = 0;
+  std::atomic_ref(device->mac_address).compare_exchange_strong(expected, mac_address & kMacMask);
+}
+
 void KernelDataPath::SendArpRequest(VmId vm, bool is_announced) {
   VmDeviceEntry* device = FindDevice(vm);
   if (device == nullptr || !device->rules.is_tap) return;
@@ -361,18 +371,13 @@ void KernelDataPath::SendArpRequest(VmId vm, bool is_announced) {
     sendto(packet_socket_.Get(), request.data(), FrameHead::kSize, MSG_DONTWAIT,
            reinterpret_cast<const sockaddr*>(&address), sizeof(address));
   };
-  request.WriteArpRequest(device->rules.vm_address);
-  send_request();
-  // A guest may ignore the gateway's address, which is outside its subnet, but it answers a probe.
-  // One that is still acquiring its address would see a conflict, so only a silent VM with flows,
-  // as after a move, gets one.
-  const VmEntry& entry = *tables_->GetEntry<VmEntry>(device - devices_.data());
-  const uint32_t share_index = entry.settings.Get().share_index;
-  if (tunnel::LoadShared(device->mac_address) != 0 ||
-      tunnel::LoadShared(tables_->GetEntry<FlowShare>(share_index)->entry_count) == 0) {
-    return;
+  tunnel::StoreShared(device->rules.awaits_arp_reply, true);
+  // So the known address answers first, unless the VM no longer has it.
+  if (const uint64_t known_mac = tunnel::LoadShared(device->mac_address); known_mac != 0) {
+    request.WriteArpRequest(device->rules.vm_address, known_mac);
+    send_request();
   }
-  request.WriteArpProbe(device->rules.vm_address);
+  request.WriteArpRequest(device->rules.vm_address);
   send_request();
 }
 

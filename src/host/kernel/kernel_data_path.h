@@ -68,6 +68,8 @@ class KernelDataPath final : public VmPacketSink {
 
   // Returns the one that the VM's frames have shown, or 0.
   uint64_t GetMacAddress(VmId vm);
+  // Sets that address for a VM with a TAP device, if no frame has shown one.
+  void SuggestMacAddress(VmId vm, uint64_t mac_address);
   // Does nothing unless the VM has a TAP device. See FrameRules for `is_announced`.
   void SendArpRequest(VmId vm, bool is_announced);
   // Returns the index of the device that an agent has bound to `vm` under `device_name`, or 0.

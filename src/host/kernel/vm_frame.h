@@ -25,8 +25,12 @@ inline int ClassifyVmFrame(const SocketBuffer& frame, VmDeviceEntry& device, Fra
                            frame.CopyBytes<kSize>(0, size < kSize ? size : kSize, head.data());
   const FrameHead::Class frame_class = is_readable ? head.Classify(device.rules) : kUnsupported;
   const uint64_t known_mac = tunnel::LoadShared(device.mac_address);
-  if (is_readable && known_mac != head.GetSourceMac() &&
-      (known_mac == 0 || head.IsFrom(device.rules.vm_address))) {
+  bool shows_mac = head.IsFrom(device.rules.vm_address);
+  if (shows_mac && head.IsArpReplyToGateway()) {
+    shows_mac = tunnel::LoadShared(device.rules.awaits_arp_reply);
+    tunnel::StoreShared(device.rules.awaits_arp_reply, false);
+  }
+  if (is_readable && known_mac != head.GetSourceMac() && (known_mac == 0 || shows_mac)) {
     tunnel::StoreShared(device.mac_address, head.GetSourceMac());
   }
   if (frame_class == kForGateway) return kForwardToGateway;
