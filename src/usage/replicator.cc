@@ -165,11 +165,12 @@ void Replicator::PullFiles(Time now, const std::stop_token& stop_token) {
   UpdateDuties(state);
   const Duties duties = duties_;
   std::vector<ShardId> peers = duties.peers;
-  const auto others = std::ranges::stable_partition(
-      peers, [&](ShardId peer) { return duties.sources_by_partner.contains(peer); });
+  const auto is_partner = [&](ShardId peer) { return duties.sources_by_partner.contains(peer); };
+  const std::span others(std::stable_partition(peers.begin(), peers.end(), is_partner),
+                         peers.end());
   if (!others.empty() && now >= next_search_time_) {
     next_search_time_ = now + kSearchInterval;
-    next_pull_times_.erase(others[static_cast<int>(search_count_++ % others.size())]);
+    next_pull_times_.erase(others[search_count_++ % others.size()]);
   }
   for (const ShardId peer : peers) {
     if (now < next_pull_times_[peer]) continue;
