@@ -8,6 +8,8 @@
 | An attach or move selected the old key, and installed it after the refresh had listed the VMs | After the installation it selects the key again, and refreshes its own attachment |
 | Without etcd, the list of hosts silently lacked the registered ones | `vm refresh`, `reload` and `vm list` handle the known hosts and then fail, also while etcd has lost data |
 
+`status` also lists `old_key_in_use` until the refresh.
+
 **Rejected.** Shards could name the registered hosts, as they name the members, but their copy may be as stale as etcd is unreachable.
 A host could refuse an older key at an equal move counter, but that misses the second cause.
 

@@ -146,9 +146,10 @@ SliceStatus BuildSliceStatus(const store::SliceRecord& record, std::span<const N
   }
   const json* report = FindReplicaReport(owner, record, "owner");
   if (report == nullptr) {
-    slice.problem = owner.node.name.empty()       ? "owner_unlisted"
-                    : owner.node.report.is_null() ? "owner_down"
-                                                  : "owner_not_serving";
+    slice.problem = owner.node.name.empty()         ? "owner_unlisted"
+                    : owner.node.is_unauthenticated ? "owner_unauthenticated"
+                    : owner.node.report.is_null()   ? "owner_down"
+                                                    : "owner_not_serving";
     owner.is_session_count_known = false;
     return slice;
   }
@@ -166,6 +167,9 @@ SliceStatus BuildSliceStatus(const store::SliceRecord& record, std::span<const N
   } else if (!slice.buddy || FindReplicaReport(shards[*slice.buddy], record, "buddy") == nullptr) {
     const bool is_unlisted = slice.buddy && shards[*slice.buddy].node.name.empty();
     slice.problem = is_unlisted ? "buddy_unlisted" : "buddy_down";
+    if (slice.buddy && shards[*slice.buddy].node.is_unauthenticated) {
+      slice.problem = "buddy_unauthenticated";
+    }
   }
   slice.is_protected = slice.problem.empty();
   if (!report->value("has_lease", false)) {
@@ -228,7 +232,7 @@ void MarkUnknownSliceCounts(ClusterStatus& status) {
 }
 
 ShardState GetShardState(const ShardStatus& shard) {
-  if (shard.node.is_unlisted) return ShardState::kUnknown;
+  if (shard.node.is_unlisted || shard.node.is_unauthenticated) return ShardState::kUnknown;
   if (!shard.node.IsReachable()) return ShardState::kDown;
   if (shard.is_drained || !shard.is_member) return ShardState::kDrained;
   return shard.is_draining ? ShardState::kDraining : ShardState::kActive;

@@ -84,6 +84,26 @@ TEST_F(ClusterStatusTest, SliceIsUnprotectedBeforeItsOwnerNoticesTheBuddysCrash)
   EXPECT_TRUE(status["shards"][1]["refused"].contains("overload"));
 }
 
+TEST_F(ClusterStatusTest, NodeThatRejectsTheTokenIsNoOutage) {
+  AddReadyNode("host-0");
+  AddReadyNode("router-0");
+  const NodeReplies all_replies = replies_;
+  for (const char* name : {"shard-0", "shard-1", "host-0", "router-0"}) {
+    replies_ = all_replies;
+    replies_[name] = absl::UnauthenticatedError("the admin token is missing or wrong");
+    EXPECT_THAT(ListProblems(), ElementsAre("warning node_unauthenticated")) << name;
+    EXPECT_FALSE(BuildStatus().is_healthy);
+  }
+}
+
+TEST_F(ClusterStatusTest, NamesAnAttachmentOfAnOldKey) {
+  for (const char* name : {"shard-0", "shard-1"}) (*replies_[name])["key_ids"] = {5, 3};
+  AddReadyNode("host-0")["attachment_key_ids"] = json::array({3});
+  EXPECT_THAT(ListProblems(), IsEmpty());
+  (*replies_["host-0"])["attachment_key_ids"] = {3, 5};
+  EXPECT_THAT(ListProblems(), ElementsAre("info old_key_in_use"));
+}
+
 TEST_F(ClusterStatusTest, ReplicasInOneDomainAreUnhealthyWhileAnotherDomainRuns) {
   state_->registrations.Put({{.id = ShardId{0}, .incarnation = 1, .failure_domain = "rack-a"},
                              {.id = ShardId{1}, .incarnation = 1, .failure_domain = "rack-a"}});

@@ -50,6 +50,20 @@ std::vector<Problem> DetectKeyProblems(const ClusterStatus& status) {
                                   FormatNodeNames(problem.nodes), FormatNodeNames(hosts));
     problems.push_back(problem);
   }
+  const std::vector<const NodeStatus*> nodes = ListForwardingNodes(status);
+  Problem problem{.severity = Severity::kInfo, .kind = "old_key_in_use"};
+  for (const auto& entry : GroupHostsByKey(status)) {
+    const auto has_newer_key = [&](const NodeStatus* node) {
+      const auto key_ids = node->GetField<KeyIds>("key_ids");
+      return !key_ids.empty() && !LacksKey(*node, entry.first) && key_ids.back() != entry.first;
+    };
+    if (!nodes.empty() && std::ranges::all_of(nodes, has_newer_key)) {
+      problem.nodes.insert(entry.second.begin(), entry.second.end());
+    }
+  }
+  problem.message = FormatNodeNames(problem.nodes) +
+                    ": attachments need an old key; run `shardnat vm refresh` before `key prune`";
+  if (!problem.nodes.empty()) problems.push_back(problem);
   return problems;
 }
 

@@ -115,13 +115,20 @@ void DetectNodeProblems(const ClusterStatus& status, Problems& problems) {
   for (const NodeRule& rule : kNodeRules) {
     const auto check_rule = [&](const NodeStatus& node) -> std::optional<std::string> {
       if (!node.name.starts_with(rule.name_prefix)) return std::nullopt;
-      if (rule.field == nullptr) return SelectDetail(!node.IsReachable(), node.error);
+      if (rule.field == nullptr) {
+        return SelectDetail(!node.IsReachable() && !node.is_unauthenticated, node.error);
+      }
       return SelectDetail(node.GetField(rule.field, !rule.value) == rule.value,
                           node.GetField<std::string>(rule.detail_field));
     };
     AddNodeProblem(status, {rule.severity, std::string(rule.kind)}, rule.format, check_rule,
                    problems);
   }
+  AddNodeProblem(
+      status, {.kind = "node_unauthenticated", .makes_unhealthy = true},
+      "runs, but is not checked{}; correct the token or the certificates",
+      [](const NodeStatus& node) { return SelectDetail(node.is_unauthenticated, node.error); },
+      problems);
   const auto check_routes = [](const NodeStatus& node) {
     return SelectDetail(node.GetField<bool>("bgp_fabric") && node.GetField<bool>("routes_pending"));
   };
@@ -318,7 +325,7 @@ void DetectMissingSlices(const ClusterStatus& status, Problems& problems) {
 // The loss of one router is a warning, and the loss of all is an outage.
 void DetectMissingEgress(const ClusterStatus& status, Problems& problems) {
   const bool has_egress = std::ranges::any_of(status.routers, [](const NodeStatus& router) {
-    return router.IsReady() && router.GetField("has_uplink", true);
+    return router.is_unauthenticated || (router.IsReady() && router.GetField("has_uplink", true));
   });
   const bool uses_bgp_fabric = std::ranges::any_of(status.shards, [](const ShardStatus& shard) {
     return shard.node.GetField("bgp_fabric", false);
@@ -511,7 +518,8 @@ void DetectSliceProblems(const ClusterStatus& status, Problems& problems) {
   }
   for (const auto& entry : causes) {
     const auto& [is_routed, cause] = entry;
-    if (cause.ends_with("_unlisted")) continue;  // See DetectSilentShards().
+    // The replica's state is not known, and the problem of its node says so.
+    if (cause.ends_with("_unlisted") || cause.ends_with("_unauthenticated")) continue;
     const auto has_cause = [&](const SliceStatus& slice) {
       return slice.problem == entry.second && !slice.IsUnstartedGroup();
     };
