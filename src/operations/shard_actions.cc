@@ -202,20 +202,22 @@ store::SeenSlices ListSlicesSeenByHosts(OperatorClient& client) {
 }
 
 absl::Status WaitForUsableSlices(OperatorClient& client,
-                                 const std::function<bool(const SliceStatus&)>& is_selected) {
-  while (true) {
+                                 const std::function<bool(const SliceStatus&)>& is_selected,
+                                 Duration timeout) {
+  return os::RetryWhileUnavailable(timeout, kProgressInterval, [&]() -> absl::Status {
     ClusterStatus status;
-    RETURN_IF_ERROR(os::RetryWhileUnavailable(kProtectionTimeout, kPollInterval, [&] {
-      status = client.GetStatus();
-      if (!status.store_error.empty()) return absl::UnavailableError(status.store_error);
-      std::erase_if(status.slices, std::not_fn(is_selected));
-      for (const SliceStatus& slice : status.slices) RETURN_IF_ERROR(CheckSlice(slice));
-      return absl::OkStatus();
-    }));
+    RETURN_IF_ERROR(
+        os::RetryWhileUnavailable(std::min(timeout, kProtectionTimeout), kPollInterval, [&] {
+          status = client.GetStatus();
+          if (!status.store_error.empty()) return absl::UnavailableError(status.store_error);
+          std::erase_if(status.slices, std::not_fn(is_selected));
+          for (const SliceStatus& slice : status.slices) RETURN_IF_ERROR(CheckSlice(slice));
+          return absl::OkStatus();
+        }));
     // The quarantine ends by itself, so kProtectionTimeout does not apply to it.
     if (std::ranges::none_of(status.slices, IsQuarantined)) return absl::OkStatus();
-    std::this_thread::sleep_for(kProgressInterval);
-  }
+    return absl::UnavailableError("the ports are still in quarantine; repeat the command");
+  });
 }
 
 void WaitForRoutePropagation(const ClusterStatus& status) {
@@ -227,7 +229,7 @@ void WaitForRoutePropagation(const ClusterStatus& status) {
   std::this_thread::sleep_for(std::chrono::duration<double>(delay_s));
 }
 
-absl::Status AddShards(OperatorClient& client, std::span<const ShardId> shards) {
+absl::Status AddShards(OperatorClient& client, std::span<const ShardId> shards, Duration timeout) {
   client.IncludeShards(shards);
   RETURN_IF_ERROR(os::RetryWhileUnavailable(kRegistrationTimeout, kPollInterval, [&] {
     return CheckShardsCanBeAdded(client.GetStatus(), shards);
@@ -246,9 +248,10 @@ absl::Status AddShards(OperatorClient& client, std::span<const ShardId> shards) 
   };
   if (latest != nullptr &&
       std::count_if(latest->intents.begin(), latest->intents.end(), is_member) > 1) {
-    RETURN_IF_ERROR(WaitForUsableSlices(client, [&](const SliceStatus& slice) {
+    const auto is_added = [&](const SliceStatus& slice) {
       return std::ranges::any_of(shards, std::bind_front(&SliceStatus::BelongsTo, &slice));
-    }));
+    };
+    RETURN_IF_ERROR(WaitForUsableSlices(client, is_added, timeout));
   }
   WaitForRoutePropagation(client.GetStatus());
   Random random = Random::CreateFromEntropy();
@@ -257,8 +260,8 @@ absl::Status AddShards(OperatorClient& client, std::span<const ShardId> shards) 
 }
 
 absl::Status StartShardAction(OperatorClient& client, ShardAction action,
-                              std::span<const ShardId> shards, bool is_forced) {
-  if (action == ShardAction::kAdd) return AddShards(client, shards);
+                              std::span<const ShardId> shards, bool is_forced, Duration timeout) {
+  if (action == ShardAction::kAdd) return AddShards(client, shards, timeout);
   for (const ShardId shard : shards) {
     const auto plan = [&](const ClusterState& state) -> absl::StatusOr<store::Transaction> {
       if (action == ShardAction::kDrain) return PlanDrain(state, shard);

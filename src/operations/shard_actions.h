@@ -8,6 +8,7 @@
 #include <string>
 
 #include "operations/operator_client.h"
+#include "os/polling.h"
 #include "store/actions.h"
 
 namespace shardnat::operations {
@@ -18,19 +19,22 @@ enum class ShardAction : uint8_t { kAdd, kDrain, kUndrain, kEvacuate, kRemove };
 store::SeenSlices ListSlicesSeenByHosts(OperatorClient& client);
 // Waits until the selected slices are routed, protected and out of quarantine.
 absl::Status WaitForUsableSlices(OperatorClient& client,
-                                 const std::function<bool(const SliceStatus&)>& is_selected);
+                                 const std::function<bool(const SliceStatus&)>& is_selected,
+                                 Duration timeout = os::kNoTimeout);
 // Upstream drops the replies to a new prefix until its routes have arrived.
 void WaitForRoutePropagation(const ClusterStatus& status);
 
 // Creates the shards' slices, waits until they have buddies, usable ports and routes, and then
 // gives them buckets in one map version. Refuses a draining, drained or evacuated shard.
-absl::Status AddShards(OperatorClient& client, std::span<const ShardId> shards);
+absl::Status AddShards(OperatorClient& client, std::span<const ShardId> shards,
+                       Duration timeout = os::kNoTimeout);
 
 // Returns once etcd has the change, which the shards then carry out. Repeating it is harmless.
 // Unless `is_forced`, kRemove refuses a shard that is not drained, or may have the only copy of
-// some usage counts.
+// some usage counts. `timeout` limits the wait of kAdd for its slices.
 absl::Status StartShardAction(OperatorClient& client, ShardAction action,
-                              std::span<const ShardId> shards, bool is_forced = false);
+                              std::span<const ShardId> shards, bool is_forced = false,
+                              Duration timeout = os::kNoTimeout);
 
 // Returns OK if `action` is complete, kUnavailable with a description of what remains, or another
 // error if the action has been reverted.

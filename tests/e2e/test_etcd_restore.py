@@ -108,7 +108,7 @@ def test_queries_give_no_wrong_answer_before_etcd_is_repaired(start_cluster, sta
 
     answer = cluster.run_json("session", "whois", public_endpoint, check=False)
     assert answer["result"] == "unknown"
-    for command in ("session list", "tenant list", "tenant show 1"):
+    for command in ("session list", "tenant list", "tenant show 1", "api token list"):
         result = cluster.run(*command.split(), check=False)
         assert result.returncode == 1 and "etcd has lost data" in result.stderr, command
 

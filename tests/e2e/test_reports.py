@@ -2,10 +2,9 @@
 
 import re
 import socket
-import subprocess
 
 from harness.admin import read_admin_token, send_admin_request
-from harness.cluster import BINARY, SERVER_ADDRESS
+from harness.cluster import SERVER_ADDRESS
 from harness.long_outage import find_lease_problem
 from harness.taps import add_tap_guest, attach_guest
 from harness.waiting import wait_until
@@ -80,7 +79,7 @@ def test_drain_names_the_lease_that_withholds_displaced_ports(start_cluster):
     assert row["prefix"] in get_problems(cluster)["lease_not_returned"]["slices"]
 
 
-def test_replacement_of_a_lost_machine_reports_no_lost_sessions(start_cluster, cleanup):
+def test_replacement_of_a_lost_machine_reports_no_lost_sessions(start_cluster):
     cluster = start_cluster(shards=3, hosts=1, tenants=1)
     prefix = cluster.get_node_status("shard-1")["prefix"]
     cluster.run("cluster", "add-shard", "--spare")
@@ -92,9 +91,7 @@ def test_replacement_of_a_lost_machine_reports_no_lost_sessions(start_cluster, c
     has_stopped = "shard_down" not in problems and "drained_shard_stopped" in problems
     cluster.run("shard", "remove", "shard-1")
     cluster.run("cluster", "start", "shard-3", f"--set=prefix={prefix}")
-    addition = cleanup.enter_context(subprocess.Popen(
-        [BINARY, "shard", "add", "shard-3", "--state-dir", cluster.state_directory]))
-    cleanup.callback(addition.kill)  # It waits for the ports' quarantine.
+    addition = cluster.run("shard", "add", "shard-3", "--wait", "--timeout=1s", check=False)
     wait_until(lambda: sum(bool(row["closed_seconds"])
                            for row in cluster.get_status()["slices"]) == 4, "the slices are closed")
 
@@ -103,3 +100,4 @@ def test_replacement_of_a_lost_machine_reports_no_lost_sessions(start_cluster, c
     metrics = send_admin_request(cluster, "shard-3", "/metrics", read_admin_token(cluster))[1]
     assert set(re.findall(r"(?m)^shardnat_slice_closed_seconds\{.*\} (.*)", metrics)) == {"0"}
     assert has_stopped, problems
+    assert addition.returncode == 1  # The ports' quarantine outlasts its timeout.

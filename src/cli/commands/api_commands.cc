@@ -49,6 +49,7 @@ absl::Status RunTokenCreate(const Context& context, const TokenOptions& options)
 
 absl::Status RunTokenList(const Context& context) {
   ASSIGN_OR_RETURN(const auto client, operations::OperatorClient::Open(context.state_directory));
+  RETURN_IF_ERROR(client->ReadStateWithTenants(5s).status());  // Fails if etcd has lost data.
   ASSIGN_OR_RETURN(const auto state, client->GetStore().ReadState(5s, etcd::ListingScope::kAll));
   std::map<std::string, const store::TokenRecord*> tokens;
   for (const auto& [id, token] : state->tokens) {

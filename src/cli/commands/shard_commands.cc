@@ -5,6 +5,7 @@
 #include "base/status.h"
 #include "cli/commands/commands.h"
 #include "operations/shard_actions.h"
+#include "os/clock.h"
 #include "os/polling.h"
 
 namespace shardnat::cli {
@@ -49,7 +50,9 @@ absl::Status RunAction(const Context& context, const ActionDefinition& definitio
     ASSIGN_OR_RETURN(shards.emplace_back(), ParseShardId(name));
   }
   ASSIGN_OR_RETURN(const auto client, OperatorClient::Open(context.state_directory));
-  RETURN_IF_ERROR(StartShardAction(*client, definition.action, shards, options.force));
+  const Time start_time = os::ReadClock();
+  RETURN_IF_ERROR(
+      StartShardAction(*client, definition.action, shards, options.force, options.timeout));
   // Flows that start after the command should follow the new map. A shard that lags is no error.
   os::RetryWhileUnavailable(kMapPropagationTimeout, kMapPollInterval, [&] {
     return CheckMapPropagation(client->GetStatus());
@@ -59,8 +62,11 @@ absl::Status RunAction(const Context& context, const ActionDefinition& definitio
     const auto print_progress = [&](const std::string& remaining) {
       fmt::print(stderr, "{}: {}\n", ToString(shard), remaining);
     };
-    RETURN_IF_ERROR(
-        WaitForShardAction(*client, definition.action, shard, options.timeout, print_progress));
+    const Duration timeout =
+        options.timeout == os::kNoTimeout
+            ? os::kNoTimeout
+            : std::max(options.timeout - (os::ReadClock() - start_time), Duration::zero());
+    RETURN_IF_ERROR(WaitForShardAction(*client, definition.action, shard, timeout, print_progress));
   }
   const char* state = options.wait ? definition.final_state : definition.started_state;
   context.PrintResult({{"shards", options.shards}, {"state", state}},
@@ -79,7 +85,9 @@ void AddActionCommand(CLI::App& group, const ActionDefinition& definition) {
   CLI::Option* wait =
       command.add_flag("--wait", options->wait, "Show progress until it is complete");
   AddParsedOption(command, "--timeout", options->timeout, ParseDuration,
-                  "Fail after waiting this long; the change continues")
+                  definition.action == ShardAction::kAdd
+                      ? "Fail after waiting this long; repeat the command to continue"
+                      : "Fail after waiting this long; the change continues")
       ->type_name("DURATION")
       ->needs(wait);
   if (definition.action == ShardAction::kRemove) {
