@@ -55,7 +55,9 @@ json EventHistory::AddSample(const Sample& sample) {
           {{"slice_count", 1}, {"nodes", json::array({event.at("node")})}});
     }
   }
-  for (json& row : rows) row["message"] = RemoveSliceName(row["message"]);
+  for (json& row : rows) {
+    if (row["slice_count"] > 1) row["message"] = RemoveSliceName(row["message"]);
+  }
   return rows;
 }
 

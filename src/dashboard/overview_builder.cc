@@ -10,6 +10,8 @@ namespace {
 using nlohmann::json;
 using operations::NodeStatus;
 
+constexpr size_t kMaxListedPrefixCount = 4;  // Of one group.
+
 // The nodes' reports are many times as large as the fields that the page shows.
 void KeepFields(json& objects, std::initializer_list<const char*> keys) {
   for (json& object : objects) {
@@ -30,10 +32,29 @@ json ListFailedNodes(const operations::ClusterStatus& status) {
         {{"id", "etcd"}, {"state", status.IsStoreAvailable() ? "unreachable" : "down"}});
   }
   for (const NodeStatus* node : status.GetNodes()) {
-    if (node->IsReady()) continue;
-    nodes.push_back({{"id", node->name}, {"state", node->IsReachable() ? "not ready" : "down"}});
+    const absl::StatusOr<ShardId> shard = ParseShardId(node->name);
+    if (node->IsReady() || (shard.ok() && status.FindShard(*shard)->IsStoppedAfterDrain()))
+      continue;
+    const char* state = node->IsReachable() ? "not ready" : node->is_unlisted ? "unknown" : "down";
+    nodes.push_back({{"id", node->name}, {"state", state}});
   }
   return nodes;
+}
+
+// A silent shard's XDP program may still translate.
+bool AreBilledRatesComplete(const operations::ClusterStatus& status) {
+  return status.AreAllSlicesListed() &&
+         std::ranges::all_of(status.shards, [](const operations::ShardStatus& shard) {
+           return shard.IsSafeToStop() ||
+                  (shard.node.IsReachable() && shard.node.GetField("has_tenant_rates", true));
+         });
+}
+
+bool AreRefusalsComplete(const Sample& sample) {
+  return sample.status.AreAllSlicesListed() &&
+         std::ranges::all_of(sample.status.shards, [&](const operations::ShardStatus& shard) {
+           return !shard.is_member || sample.tenants.refusals_by_shard.contains(shard.node.name);
+         });
 }
 
 double GetCompletedFraction(uint64_t remaining_count, uint64_t peak_count) {
@@ -56,14 +77,22 @@ json GetAddressCounts(const operations::ClusterStatus& status) {
 json OverviewBuilder::AddSample(const Sample& sample) {
   const operations::ClusterStatus& status = sample.status;
   json overview = ToJson(status);
-  KeepFields(overview["shards"], {"id", "state", "ready", "evacuating", "safe_to_stop", "prefix",
-                                  "failure_domain", "refused", "is_refused_known"});
+  KeepFields(overview["shards"],
+             {"id", "state", "ready", "evacuating", "safe_to_stop", "prefix", "failure_domain",
+              "session_count", "refused", "is_refused_known"});
   KeepFields(overview["slices"],
-             {"prefix", "kind", "native_shard", "owner", "buddy", "protected", "routed", "problem",
-              "session_count", "port_utilization", "closed_seconds"});
+             {"prefix", "prefixes", "kind", "native_shard", "owner", "buddy", "protected", "routed",
+              "problem", "session_count", "port_utilization", "closed_seconds"});
+  for (json& slice : overview["slices"]) {
+    auto& prefixes = slice["prefixes"].get_ref<json::array_t&>();
+    const size_t listed_count = std::min(prefixes.size(), kMaxListedPrefixCount);
+    slice["unlisted_prefix_count"] = prefixes.size() - listed_count;
+    prefixes.resize(listed_count);
+  }
   for (json& shard : overview["shards"]) {
     const ShardId id = ParseShardId(shard["id"].get<std::string>()).value();
     shard["progress"] = UpdateProgress(status, *status.FindShard(id));
+    shard["is_stopped_after_drain"] = status.FindShard(id)->IsStoppedAfterDrain();
   }
   AddProblemDurations(sample.time, overview["problems"]);
   overview.update({{"sample_time", FormatCalendarTime(sample.calendar_time)},
@@ -75,6 +104,8 @@ json OverviewBuilder::AddSample(const Sample& sample) {
                    {"hosts", CountReadyNodes(status.hosts)},
                    {"traffic", traffic_.AddSample(sample)},
                    {"tenants", tenants_.AddSample(sample)},
+                   {"are_refusals_complete", AreRefusalsComplete(sample)},
+                   {"are_billed_rates_complete", AreBilledRatesComplete(status)},
                    {"busiest_tenants", RankTenantTraffic(status)},
                    {"failovers", failovers_.AddSample(sample)},
                    {"handoffs", handoffs_.AddSample(sample)}});
@@ -85,12 +116,14 @@ void OverviewBuilder::AddProblemDurations(Time now, json& problems) {
   first_sample_time_ = std::min(first_sample_time_, now);
   decltype(problem_start_times_) start_times;
   for (json& problem : problems) {
-    std::vector<std::string> nodes = problem["nodes"];
-    if (nodes.empty()) nodes.emplace_back();
+    // A slice's problem continues when its owner changes.
+    std::vector<std::string> subjects = problem[problem["slices"].empty() ? "nodes" : "slices"];
+    if (subjects.empty()) subjects.emplace_back();
     Time earliest = now;
-    for (const std::string& node : nodes) {
+    for (const std::string& subject : subjects) {
       const auto& entry =
-          *problem_start_times_.try_emplace({problem["kind"].get<std::string>(), node}, now).first;
+          *problem_start_times_.try_emplace({problem["kind"].get<std::string>(), subject}, now)
+               .first;
       start_times.insert(entry);
       earliest = std::min(earliest, entry.second);
     }

@@ -29,7 +29,8 @@ class OverviewBuilder {
   // Separate, so that planned changes cannot displace a failure.
   EventHistory failovers_{{"takeover", "slice_reset"}};
   EventHistory handoffs_{{"handoff"}};
-  std::map<std::pair<std::string, std::string>, Time> problem_start_times_;  // By kind and node.
+  // By kind, and by slice or node.
+  std::map<std::pair<std::string, std::string>, Time> problem_start_times_;
   std::map<ShardId, operations::RemainingWork> peak_work_;  // Of each current drain or evacuation.
 };
 

@@ -136,6 +136,19 @@ TEST_F(OverviewBuilderTest, StartOfAProblemInTheFirstSampleIsUnknown) {
   EXPECT_EQ(problems[1].value("is_start_known", false), true);
 }
 
+TEST_F(OverviewBuilderTest, ProblemOfASliceOutlastsItsOwner) {
+  auto& problems = sample_.status.problems;
+  problems = {{.kind = "ports_low", .nodes = {"shard-0"}, .slices = {"198.18.0.0/30"}}};
+  AddSample();
+  problems[0].nodes = {"shard-1"};
+  EXPECT_EQ(AddSample()["problems"][0]["duration_s"], 2);
+}
+
+TEST_F(OverviewBuilderTest, EventOfOneSliceNamesIt) {
+  AddEvent(0, "slice_reset", 1);
+  EXPECT_EQ(AddSample()["failovers"][0]["message"], "slice 198.18.0.4/30 epoch 2: shard-1 left");
+}
+
 TEST_F(OverviewBuilderTest, ProblemLastsFromItsFirstNodeAndRestartsAfterItsEnd) {
   auto& problems = sample_.status.problems;
   problems = {{.kind = "host_down", .nodes = {"host-1"}}};

@@ -208,8 +208,8 @@ Promotion Follower::StartEmpty() {
   if (record.epoch == 1 || record.has_unused_addresses) return {OwnershipCause::kCreation};
   if (record.reset_count > 0) {
     ReportEvent(context_, Counter::kReset, Event::Severity::kError, record,
-                "both replicas were lost; the slice restarts with no sessions, and its new flows "
-                "use other slices");
+                "both replicas were lost; the slice restarts with no sessions, and admits no flow "
+                "until its lost flows have timed out");
   }
   return {OwnershipCause::kReset};
 }

@@ -41,11 +41,15 @@ std::vector<std::pair<usage::VmKey, usage::Counts>> UsageCollector::CollectCount
 
 void UsageCollector::UpdateRates(Time now) {
   constexpr Duration kMinRatePeriod = 3s;
-  recent_start_time_ = std::min(recent_start_time_, now);
+  if (recent_start_time_ == kNever) {
+    recent_start_time_ = now;
+    recent_counts_.clear();  // They have accumulated over an unknown period.
+  }
   if (now - recent_start_time_ < kMinRatePeriod) return;
   const double period_s = ToSeconds(now - std::exchange(recent_start_time_, now));
   std::vector<TenantRate>& rates = statistics_.busiest_tenants;
   rates.clear();
+  statistics_.has_tenant_rates = true;
   for (const auto& [tenant, counts] : std::exchange(recent_counts_, {})) {
     rates.push_back({tenant, static_cast<double>(counts.outbound_bytes) / period_s,
                      static_cast<double>(counts.inbound_bytes) / period_s});

@@ -31,6 +31,7 @@ class UsageCollector {
     usage::Counts total;
     CounterMap copied_bytes_by_host;          // Outbound copies, by the address of their host.
     std::vector<TenantRate> busiest_tenants;  // Of the last few seconds.
+    bool has_tenant_rates = false;            // False for the first few seconds.
   };
 
   // The first CollectCounts() also returns `inherited_usage`, that of the previous process.

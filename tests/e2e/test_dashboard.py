@@ -25,15 +25,15 @@ def wait_for_state(page, state, timeout_s=30):
     wait_until(lambda: page.get_text("#health") == state, f"the state is {state}", timeout_s)
 
 
-def assert_page_fits_phone(page):
+def assert_page_fits_phone(page, width=PHONE_WIDTH):
     """No element extends beyond the viewport, and none hides a part of its content."""
-    page.set_viewport(PHONE_WIDTH, 844)
+    page.set_viewport(width, 844)
     assert page.browser.execute_script("""
         return [...document.querySelectorAll('html, body *')]
             .filter(element => element.getBoundingClientRect().right > arguments[0] ||
                                element.scrollWidth > element.clientWidth + 1)
             .map(element => element.outerHTML.slice(0, 80))
-        """, PHONE_WIDTH) == []
+        """, width) == []
 
 
 def test_page_follows_cluster_without_reload(cluster, traffic, page):

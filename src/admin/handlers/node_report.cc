@@ -174,6 +174,7 @@ json BuildUsageReport(const server::ShardServer& node) {
             {"inbound", statistics.total.inbound_bytes}}},
           {"copied_bytes", statistics.copied_bytes_by_host},
           {"busiest_tenants", std::move(tenants)},
+          {"has_tenant_rates", statistics.has_tenant_rates},
           {"usage_file_count", status.file_count},
           {"usage_catching_up", status.is_catching_up},
           {"usage_protected", error.ok()},

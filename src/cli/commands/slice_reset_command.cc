@@ -68,7 +68,7 @@ void AddSliceResetCommand(CLI::App& root) {
         ASSIGN_OR_RETURN(const auto client, OperatorClient::Open(context.state_directory));
         ASSIGN_OR_RETURN(const ShardId owner, ResetSlice(*client, options->prefix));
         context.PrintResult({{"prefix", prefix}, {"owner", ToString(owner)}},
-                            fmt::format("{} restarts on {}. Its new flows use other slices until "
+                            fmt::format("{} restarts on {}. It admits no flow until "
                                         "its lost flows have timed out.",
                                         prefix, ToString(owner)));
         return absl::OkStatus();

@@ -53,8 +53,6 @@ const setChildren = (id, children) => updateChildren(document.getElementById(id)
 const setText = (id, text) => setChildren(id, [document.createTextNode(text)]);
 
 // A count is null while its slice's owner is silent.
-const sumValues = (values) =>
-  values.includes(null) ? null : values.reduce((total, value) => total + value, 0);
 const formatNumber = (number) =>
   number === null ? 'unknown' : Math.round(number).toLocaleString('en-US');
 const formatLowerBound = (number, isExact, format = formatNumber) =>
@@ -141,7 +139,8 @@ function renderTotals(overview) {
   const fullest = Math.max(0, ...slices.map((slice) => slice.port_utilization ?? 0));
   const shares = {
     'Slices working': sliceShare,
-    'Shards ready': countReady(shards, (shard) => shard.ready),
+    'Shards ready': countReady(
+        shards.filter((shard) => !shard.is_stopped_after_drain), (shard) => shard.ready),
     'Routers ready': overview.routers,
     'Hosts ready': overview.hosts,
   };
@@ -170,9 +169,16 @@ function createPortBar(slice) {
   return bar;
 }
 
+// A group's counts cover all its prefixes.
+function formatSliceName(slice) {
+  const lines = [...slice.prefixes];
+  if (slice.unlisted_prefix_count > 0) lines.push(`and ${slice.unlisted_prefix_count} more`);
+  return lines.join('\n') + (isClosed(slice) ? ' closed' : '');
+}
+
 function createSliceTable(slices) {
   const rows = slices.map((slice) => [
-    createText('span', slice.severity, slice.prefix + (isClosed(slice) ? ' closed' : '')),
+    createText('span', slice.severity, formatSliceName(slice)),
     createText('span', slice.owner !== slice.native_shard && 'warning', slice.owner),
     createText('span', !slice.protected && 'critical', slice.buddy ?? 'none'),
     formatNumber(slice.session_count),
@@ -193,12 +199,15 @@ function createSliceSummary(shard, slices) {
 }
 
 function getShardState(shard) {
+  if (shard.is_stopped_after_drain) return 'drained';
   if (shard.state !== 'active' || !shard.evacuating) return shard.state;
   return shard.safe_to_stop ? 'evacuated' : 'evacuating';
 }
 
-function createProgress({progress, safe_to_stop: isSafeToStop}, state, severity) {
-  if (state === 'active' || state === 'down') return '';
+function createProgress(shard, state, severity) {
+  const {progress, safe_to_stop: isSafeToStop, is_stopped_after_drain: isStopped} = shard;
+  if (['active', 'down', 'unknown'].includes(state)) return '';
+  if (isStopped) return createText('p', state, 'stopped');
   const verdict = isSafeToStop ? 'safe to stop' : 'not safe to stop';
   if (!progress) return createText('p', state, verdict);
   const remaining = [formatCount(progress.replica_count, 'replica')];
@@ -207,10 +216,9 @@ function createProgress({progress, safe_to_stop: isSafeToStop}, state, severity)
       createText('p', severity ?? state, `${remaining.join(' and ')} left: ${verdict}`));
 }
 
-function createShardCard(shard, slices, areAllSlicesListed, severity, isCompact) {
+function createShardCard(shard, slices, severity, isCompact) {
   const state = getShardState(shard);
-  const sessionCount = slices.length > 0 && areAllSlicesListed ?
-    sumValues(slices.map((slice) => slice.session_count)) : null;
+  const sessionCount = shard.session_count;
   const domain = shard.failure_domain && `domain ${shard.failure_domain}`;
   const details = [shard.prefix, formatCount(sessionCount, 'session'), domain].filter(Boolean);
   const refusals =
@@ -228,7 +236,7 @@ function createShardCard(shard, slices, areAllSlicesListed, severity, isCompact)
   return card;
 }
 
-function renderShards({shards, slices, problems, are_all_slices_listed: areAllSlicesListed}) {
+function renderShards({shards, slices, problems}) {
   const sliceSeverities = mapSeverities(problems, 'slices');
   const nodeSeverities = mapSeverities(problems, 'nodes');
   const isCompact = shards.length > MAX_DETAILED_SHARD_COUNT;
@@ -236,8 +244,7 @@ function renderShards({shards, slices, problems, are_all_slices_listed: areAllSl
   setChildren('shards', shards.map((shard) => {
     const nativeSlices = slices.filter((slice) => !isGroup(slice) && slice.native_shard === shard.id)
         .map((slice) => ({...slice, severity: sliceSeverities.get(slice.prefix)}));
-    return createShardCard(
-        shard, nativeSlices, areAllSlicesListed, nodeSeverities.get(shard.id), isCompact);
+    return createShardCard(shard, nativeSlices, nodeSeverities.get(shard.id), isCompact);
   }));
 }
 
@@ -264,7 +271,8 @@ function renderAddresses({addresses, slices, problems}) {
   setChildren('addresses', children);
 }
 
-function renderTenants({tenants, is_session_count_known: isCountKnown}) {
+function renderTenants(
+    {tenants, is_session_count_known: isCountKnown, are_refusals_complete: areRefusalsComplete}) {
   const rows = tenants.rows.map((tenant) => {
     const age = tenant.refusal_age_s;
     const suffix = age === null ? '' : ` (${age < 2 ? 'now' : `${formatDuration(age)} ago`})`;
@@ -272,7 +280,8 @@ function renderTenants({tenants, is_session_count_known: isCountKnown}) {
     return [createText('span', state, tenant.id),
       formatLowerBound(tenant.session_count, isCountKnown),
       tenant.session_cap === null ? 'none' : formatNumber(tenant.session_cap ?? null),
-      createText('span', state, formatRefusals(tenant.refused, tenant.latest_reasons, suffix) || '0')];
+      createText('span', state, formatRefusals(tenant.refused, tenant.latest_reasons, suffix) ||
+          formatLowerBound(0, areRefusalsComplete))];
   });
   const children =
       [createTable(['Tenant', 'Sessions', 'Cap', 'Refused'], rows, 'No shard reports a session.')];
@@ -284,15 +293,19 @@ function renderTenants({tenants, is_session_count_known: isCountKnown}) {
   if (!isCountKnown) {
     children.push(createText('p', 'warning', 'These counts omit slices whose owner is silent.'));
   }
+  if (!areRefusalsComplete) {
+    children.push(createText('p', 'warning', 'The refusals of silent shards may be missing.'));
+  }
   setChildren('tenants', children);
 }
 
-function renderBilledTraffic({busiest_tenants: tenants}) {
-  const formatRate = (bytesPerSecond) => (bytesPerSecond * 8e-6).toFixed(2);
+function renderBilledTraffic({busiest_tenants: tenants, are_billed_rates_complete: isComplete}) {
+  const formatRate = (bytesPerSecond) =>
+    formatLowerBound(bytesPerSecond * 8e-6, isComplete, (rate) => rate.toFixed(2));
   const rows = tenants.map((tenant) =>
     [tenant.id, formatRate(tenant.outbound_bytes_per_s), formatRate(tenant.inbound_bytes_per_s)]);
-  setChildren('billed-traffic',
-      [createTable(['Tenant', 'Outbound', 'Inbound'], rows, 'No shard reports traffic.')]);
+  const emptyText = isComplete ? 'No shard reports traffic.' : 'unknown';
+  setChildren('billed-traffic', [createTable(['Tenant', 'Outbound', 'Inbound'], rows, emptyText)]);
 }
 
 function renderEvents(id, events) {
