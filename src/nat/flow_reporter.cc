@@ -19,10 +19,14 @@ FlowReporter::FlowReporter(const SessionStore& store, const SessionLifetimes& li
       coverages_{{prefix, now, kNever}},
       next_coverage_report_time_(sink == nullptr ? kNever : now) {}
 
+std::optional<Time> FlowReporter::FindRevivalTime(SessionId id) const {
+  const auto entry = revival_times_.empty() ? revival_times_.end() : revival_times_.find(id);
+  return entry == revival_times_.end() ? std::nullopt : std::optional(entry->second);
+}
+
 Duration FlowReporter::GetAge(Time now, const Session& session) const {
-  const auto revival =
-      revival_times_.empty() ? revival_times_.end() : revival_times_.find(store_.GetId(session));
-  return revival == revival_times_.end() ? lifetimes_.GetAge(now, session) : now - revival->second;
+  const std::optional<Time> revival_time = FindRevivalTime(store_.GetId(session));
+  return revival_time ? now - *revival_time : lifetimes_.GetAge(now, session);
 }
 
 std::optional<EndStamp> FlowReporter::MakeEndStamp(Time now, const Session& session) const {
@@ -61,7 +65,7 @@ void FlowReporter::ReportEnd(Time now, FlowEvent::Kind kind, const Session& sess
 void FlowReporter::ReportRevival(Time now, const Session& session, bool is_owner,
                                  uint64_t position) {
   if (sink_ == nullptr) return;
-  revival_times_[store_.GetId(session)] = now;
+  SetRevivalTime(store_.GetId(session), now);
   ReportAtCommit(now, MakeEvent(now, FlowEvent::Kind::kActive, session, is_owner), position);
 }
 

@@ -35,6 +35,12 @@ class FlowReporter {
                  EndReason reason, std::optional<EndStamp> stamp, uint64_t position);
   // The next connection of the ended `session` starts at `now`.
   void ReportRevival(Time now, const Session& session, bool is_owner, uint64_t position);
+  // The start of the connection that has last revived the session `id`, for snapshots.
+  std::optional<Time> FindRevivalTime(SessionId id) const;
+  bool HasRevivals() const { return !revival_times_.empty(); }
+  void SetRevivalTime(SessionId id, Time time) {
+    if (sink_ != nullptr) revival_times_[id] = time;
+  }
   // Reports the events of the records up to `position`.
   void HandleCommit(uint64_t position);
   // The positions are those of a log that has ended. A commit in the next log includes them.

@@ -130,5 +130,20 @@ TEST_F(FlowReporterTest, NextConnectionOnAKeptPortIsAnotherSession) {
   ExpectLastStamp(now_, 2s);
 }
 
+TEST_F(FlowReporterTest, SnapshotHasTheStartOfTheNextConnection) {
+  KeepPortForFormerReplica();
+  owner_.logger().EndSession(now_, *session_);
+  owner_.logger().ReviveSession(now_ += 10s, *session_, {});
+  owner_.CommitLog(now_);
+  owner_.unsent_records.clear();
+  RecordingSink sink(0s);
+  TestReplica successor(kSettings, 32, now_ += 1s, &sink);
+  owner_.SendSnapshot(now_, successor);
+  successor.StartOwning(now_);
+  successor.logger().Delete(now_ += 2s, *successor.table().FindByFlow(MakeExampleFlow(1)));
+  successor.CommitLog(now_);
+  EXPECT_EQ(sink.events.back().stamp.value().age, ToTickCount(3s));
+}
+
 }  // namespace
 }  // namespace shardnat::nat

@@ -186,7 +186,12 @@ absl::Status RecordApplier::ApplyEntry(Time now, const SessionRecord& record) {
 }
 
 absl::Status RecordApplier::ApplyEntry(Time now, const UpdateRecord& record) {
-  if (record.id == kEndStampId) {
+  if (record.id == kEndStampId && record.progress.has_ended != 0) {  // See EncodeRevival().
+    if (const SessionId id = record.progress.last_packet_age; table_.GetSession(id) != nullptr) {
+      const Tick tick = table_.clock().SubtractAge(now, record.progress.takeover_age);
+      table_.flow_reporter().SetRevivalTime(id, table_.clock().ToTime(tick));
+    }
+  } else if (record.id == kEndStampId) {
     end_stamp_ = DecodeEndStamp(record);
   } else if (Session* session = table_.GetSession(record.id)) {
     const bool was_end_logged = session->is_end_logged;

@@ -140,6 +140,7 @@ class SessionTable : public SessionStore {
   const SessionLifetimes& lifetimes() const { return lifetimes_; }
   SessionTimers& timers() { return timers_; }
   FlowReporter& flow_reporter() { return flow_reporter_; }
+  const FlowReporter& flow_reporter() const { return flow_reporter_; }
   ReachabilityChecks& reachability() { return reachability_; }
   SessionPublisher& publisher() { return publisher_; }
   const SessionPublisher& publisher() const { return publisher_; }

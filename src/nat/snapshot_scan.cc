@@ -35,6 +35,7 @@ size_t SnapshotScan::ReadChunk(Time now, MutableBytes chunk) {
   if (is_due(Phase::kFullQuarantine)) size += ReadFullQuarantine(tick, chunk.subspan(size));
   if (is_due(Phase::kReleases)) size += ReadReleases(tick, chunk.subspan(size));
   if (is_due(Phase::kSessions)) size += ReadSessions(now, chunk.subspan(size));
+  while (is_due(Phase::kRevivals)) size += ReadRevival(now, chunk.subspan(size));
   return size;
 }
 
@@ -88,8 +89,22 @@ size_t SnapshotScan::ReadSessions(Time now, MutableBytes output) {
   const auto [size, count] =
       array.size() > 0 ? WriteEntries(array, output) : std::pair<size_t, size_t>();
   if (count < array.size()) session_id_end_ = array.GetEntry(count).binding.id + 1;
-  if (session_id_end_ == 0) phase_ = Phase::kFinished;
+  for (size_t index = 0; index < count && table_.flow_reporter().HasRevivals(); ++index) {
+    const SessionId id = array.GetEntry(index).binding.id;
+    if (table_.flow_reporter().FindRevivalTime(id)) revived_ids_.push_back(id);
+  }
+  if (session_id_end_ == 0) phase_ = revived_ids_.empty() ? Phase::kFinished : Phase::kRevivals;
   return size;
+}
+
+size_t SnapshotScan::ReadRevival(Time now, MutableBytes output) {
+  const SessionId id = revived_ids_.back();
+  revived_ids_.pop_back();
+  if (revived_ids_.empty()) phase_ = Phase::kFinished;
+  const std::optional<Time> time = table_.flow_reporter().FindRevivalTime(id);
+  if (!time) return 0;
+  const TickClock& clock = table_.clock();
+  return EncodeRecord(EncodeRevival(id, clock.ToTick(now) - clock.ToTick(*time)), output);
 }
 
 }  // namespace shardnat::nat

@@ -24,12 +24,20 @@ class SnapshotScan {
   size_t ReadChunk(Time now, MutableBytes chunk);
 
  private:
-  enum class Phase : uint8_t { kStart, kFullQuarantine, kReleases, kSessions, kFinished };
+  enum class Phase : uint8_t {
+    kStart,
+    kFullQuarantine,
+    kReleases,
+    kSessions,
+    kRevivals,
+    kFinished
+  };
 
   // Each writes at most one entry or array to `output`, and returns its size.
   size_t ReadFullQuarantine(Tick now, MutableBytes output);
   size_t ReadReleases(Tick now, MutableBytes output);
   size_t ReadSessions(Time now, MutableBytes output);
+  size_t ReadRevival(Time now, MutableBytes output);
   // Writes the first entries of the non-empty `array`, at least one. Returns the size of the output
   // and the number of entries.
   template <typename Entry>
@@ -42,6 +50,7 @@ class SnapshotScan {
   std::vector<QuarantineRecord> uncommitted_releases_;
   QuarantineQueue::Position release_end_;  // The releases before it have not been read.
   SessionId session_id_end_;               // The sessions below it have not been read.
+  std::vector<SessionId> revived_ids_;     // Of the sessions that have been read.
   // The entries that the next array starts with. Those that do not fit are read again.
   size_t batch_size_ = EntryArray<SessionRecord>::kMaxCount;
 };

@@ -128,8 +128,12 @@ def test_simultaneous_close_that_a_takeover_missed_ends(start_cluster):
     assert get_replicas(cluster)[0] == owner
     cluster.crash_node(owner)
     cluster.wait_until_healthy(without=[owner])
-    assert len(list_sessions(cluster)) == 1
-    wait_until(lambda: not list_sessions(cluster), "the session ends", 20)
+
+    def count_bound_ports():  # Lists omit a session that has ended and keeps its port.
+        return sum(entry["session_count"] for entry in cluster.get_status()["slices"])
+
+    assert count_bound_ports() == 1
+    wait_until(lambda: count_bound_ports() == 0, "the session ends", 20)
 
 
 def test_replies_keep_only_the_session_of_a_reachable_vm(start_cluster):
