@@ -14,6 +14,9 @@ The owner drops the first packet of an untagged flow as `vm_flow_limit`, as the 
 | Admit such flows, with a barrier for each packet | They would stall whenever their slice has no buddy |
 | Drop fragmented first packets too | A fragment that overtakes the first one has no tag either. That session gets a tag that no packet has, until its next packet |
 
+**A regression,** found by a model tester of the fix: an agent of 0.7.0 sends a moved DNS exchange without a tag, so upgraded shards dropped it for good once its session had expired.
+Such a query is now admitted like a fragment (`UntaggedFlowTest`).
+
 **Cost.** A VM at its `flow_count` can start no UDP flow or ping. A session that 0.7.0 has admitted without a tag keeps the old risk, now for the whole lease, until it expires.
 
 **Tests.** `FlowTagTest.FlowBeyondItsVmsShareIsNotAdmitted`, `EstablishedFlowContinuesWithoutRoomForItsEntry` and `DeposedOwnerTranslatesNoPacketWithoutATag`.

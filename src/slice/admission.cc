@@ -84,8 +84,10 @@ bool Admission::IsAdmitted(const packet::FlowKey& flow) const {
 void Admission::AdmitPacket(Time now, const TransitPacket& packet) {
   SHARDNAT_CHECK(packet.CanOpenSession());
   // Its host has no room for an entry, and cannot tell that the flow is new. A fragment lacks the
-  // tag also if it has overtaken the first one.
-  if (IsUntaggedDatagram(packet) && packet.view.fragment_size == 0) {
+  // tag also if it has overtaken the first one. A DNS query has a number even without an entry,
+  // unless an agent of 0.7.0 has imported its exchange.
+  if (IsUntaggedDatagram(packet) && packet.view.fragment_size == 0 &&
+      packet.view.flow_destination.port != packet::udp::kDnsPort) {
     return context_.drops.Add(Drop::kVmFlowLimit);
   }
   const TenantId tenant = packet.header.tenant;

@@ -237,5 +237,19 @@ TEST_F(SliceTest, SpecialPurposeDestinationAndExpiredTtlOpenNoSession) {
   EXPECT_EQ(owner_.deliveries.size(), 1);
 }
 
+TEST(UntaggedFlowTest, OnlyADnsQueryIsAdmitted) {
+  for (const uint16_t port : {packet::udp::kDnsPort, kRemote.port}) {
+    ScriptedReplica owner(kSliceA);
+    owner.StartOwning();
+    packet::PacketSpec spec = MakeDatagram();
+    spec.destination.port = port;
+    owner.ReceivePacket(nat::Direction::kOutbound, {.vm = kVm, .tenant = kTenant},
+                        packet::BuildPacket(spec));
+    owner.CommitLog();
+    owner.CommitLog();
+    EXPECT_EQ(owner.egress.size(), port == packet::udp::kDnsPort ? 1 : 0);
+  }
+}
+
 }  // namespace
 }  // namespace shardnat::slice
