@@ -5,6 +5,7 @@ scripts/test-upgrade builds that release and runs these tests.
 
 import contextlib
 import os
+import re
 import signal
 import socket
 from pathlib import Path
@@ -64,6 +65,13 @@ def describe_records(cluster):
             [(vm["id"], vm["host"], vm["state"]) for vm in cluster.run_json("vm", "list")["vms"]])
 
 
+def name_host_tokens(cluster):
+    """The hosts of a local cluster have the shards' token."""
+    for path in cluster.state_directory.rglob("operator.toml"):
+        path.write_text(re.sub(r"^admin_token_file.*\n", r"\g<0>host_\g<0>", path.read_text(),
+                               flags=re.MULTILINE))
+
+
 def restart_nodes(cluster, names, signal_number):
     for name in names:
         os.kill(cluster.describe_node(name)["pid"], signal_number)
@@ -107,6 +115,7 @@ def test_upgrade_keeps_connections_records_and_usage(tmp_path, fabric, steps, si
         wait_until(billing.read_page, "the first minute is billed", timeout_s=90)
 
         cluster.command[0] = str(BINARY)
+        name_host_tokens(cluster)
         for names in steps:
             restart_nodes(cluster, names, signal_number)
             traffic.open_flows(16)
@@ -118,6 +127,7 @@ def test_upgrade_keeps_connections_records_and_usage(tmp_path, fabric, steps, si
         traffic.audit_flows()
         assert_delivery(guest_server, guest_client)
         assert_delivery(guest_client, guest_server)
+        cluster.run("vm", "refresh")
         assert describe_records(cluster) == records
         assert {flow.public_endpoint[0] for flow in traffic.open_flows(8, vms=TENANT_1_VMS)} == {
             DEDICATED_ADDRESS}
