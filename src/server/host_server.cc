@@ -5,6 +5,7 @@
 #include <cstdlib>
 
 #include "bpf/pin_directory.h"
+#include "host/kernel/offload_device.h"
 #include "os/clock.h"
 #include "server/signals.h"
 
@@ -212,6 +213,11 @@ absl::StatusOr<host::HostStatus> HostServer::GetAgentStatus() {
     }
   }));
   return status;
+}
+
+absl::Status HostServer::AddDeviceDropCounters(CounterMap& total) const {
+  total["device_queue_full"] += host::ReadOffloadDropCount(GetConfig().core.id);
+  return absl::OkStatus();
 }
 
 // No successor can start before this process has ended, so the worker runs until it can end.

@@ -66,6 +66,7 @@ class HostServer final : public CoreServer<host::HostAgent, config::HostConfig> 
   absl::Status CheckStateDirectory() const;
   void RunMaintenance() override;
   absl::Status BeginShutdown() override;
+  absl::Status AddDeviceDropCounters(CounterMap& total) const override;
   absl::StatusOr<config::NodeSettings> ApplyConfig(const config::Source& source) override;
 
   void RefreshUnderlay();

@@ -176,3 +176,12 @@ def test_agent_repairs_its_offload_device(cluster, damage):
 
     wait_until(is_delivered, "segmented datagrams arrive")
     assert len(server.recv(1 << 16)) == 1000
+
+
+def test_drops_in_the_offload_device_are_counted(cluster):
+    """A small MTU takes the place of a full backlog, whose size is a machine-wide setting."""
+    client = connect_udp_client(cluster, "vm-1-0", create_server(cluster))
+    run_script(cluster, "host-0", "ip link set natrx0 mtu 500")
+    payloads = send_segmented_datagrams(client)
+    wait_until(lambda: cluster.get_node_status("host-0")["drops"].get("device_queue_full", 0) >=
+               len(payloads), "the drops are counted", 10)

@@ -37,6 +37,10 @@ absl::StatusOr<uint32_t> OpenOffloadDevice(HostId host, int program_descriptor,
   return if_nametoindex(pair.name.c_str());
 }
 
+uint64_t ReadOffloadDropCount(HostId host) {
+  return io::ReadTransmitDropCount(GetOffloadPair(host).name);
+}
+
 void DeleteOffloadDevice(HostId host) {
   io::DeleteLink(if_nametoindex(GetOffloadPair(host).name.c_str()));
 }

@@ -17,6 +17,9 @@ namespace shardnat::host {
 absl::StatusOr<uint32_t> OpenOffloadDevice(HostId host, int program_descriptor,
                                            bool replaces_program);
 
+// Returns the packets that have found no room in their CPU's backlog.
+uint64_t ReadOffloadDropCount(HostId host);
+
 void DeleteOffloadDevice(HostId host);
 
 }  // namespace shardnat::host
