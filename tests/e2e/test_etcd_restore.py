@@ -158,7 +158,8 @@ def test_refresh_before_etcd_is_repaired_keeps_a_forced_detach(start_cluster):
     replace_etcd(cluster)
 
     result = cluster.run("vm", "refresh", check=False)
-    assert get_vm_states(cluster, 1000) != {"host-0": "accepted"}
+    vms = cluster.run_json("vm", "list", check=False)["vms"]  # It fails until etcd is repaired.
+    assert vms and not any(vm["id"] == 1000 and vm["state"] == "accepted" for vm in vms)
     assert result.returncode == 1 and "etcd has lost data" in result.stderr
     cluster.heal_partitions()
     wait_until(lambda: cluster.run("vm", "refresh", check=False).returncode == 0,

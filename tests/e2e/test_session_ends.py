@@ -22,6 +22,11 @@ def list_inside_ports(cluster):
     return {int(session["inside"].split(":")[1]) for session in list_sessions(cluster)}
 
 
+def count_bound_ports(cluster):
+    """Unlike list_sessions(), includes the sessions that have ended and keep their ports."""
+    return sum(entry["session_count"] for entry in cluster.get_status()["slices"])
+
+
 def get_replicas(cluster):
     """Returns the owner and the buddy of the only slice that has sessions."""
     [entry] = [entry for entry in cluster.get_status()["slices"] if entry["session_count"]]
@@ -92,7 +97,7 @@ def test_connections_that_a_takeover_missed_end_only_if_they_are_closed(start_cl
     cluster.crash_node(owner)
     cluster.wait_until_healthy(without=[owner])
 
-    wait_until(lambda: list_inside_ports(cluster) <= live_ports, "the closed sessions end", 20)
+    wait_until(lambda: count_bound_ports(cluster) <= len(live), "the closed sessions end", 20)
     time.sleep(2)
     assert list_inside_ports(cluster) == live_ports
     for client, server in live:
@@ -101,7 +106,7 @@ def test_connections_that_a_takeover_missed_end_only_if_they_are_closed(start_cl
         exchange_data(client, server)
 
     half_closed[1].close()
-    wait_until(lambda: len(list_sessions(cluster)) == 2, "the half-closed session ends", 20)
+    wait_until(lambda: count_bound_ports(cluster) == 2, "the half-closed session ends", 20)
 
 
 def test_simultaneous_close_that_a_takeover_missed_ends(start_cluster):
@@ -128,12 +133,8 @@ def test_simultaneous_close_that_a_takeover_missed_ends(start_cluster):
     assert get_replicas(cluster)[0] == owner
     cluster.crash_node(owner)
     cluster.wait_until_healthy(without=[owner])
-
-    def count_bound_ports():  # Lists omit a session that has ended and keeps its port.
-        return sum(entry["session_count"] for entry in cluster.get_status()["slices"])
-
-    assert count_bound_ports() == 1
-    wait_until(lambda: count_bound_ports() == 0, "the session ends", 20)
+    assert count_bound_ports(cluster) == 1
+    wait_until(lambda: count_bound_ports(cluster) == 0, "the session ends", 20)
 
 
 def test_replies_keep_only_the_session_of_a_reachable_vm(start_cluster):

@@ -156,6 +156,10 @@ def test_trace_names_a_vm_that_is_not_attached_or_whose_host_is_down(cluster):
 
     assert trace_flow(tenant=9) == trace_flow(address="10.9.9.9") == ("dropped", "not_attached")
     assert trace_flow() == ("admitted", None)
+    cluster.partition_nodes(["host-0"], ["router-0", "router-1"])
+    wait_until(lambda: trace_flow() == ("dropped", "vm_unreachable"), "trace names the host")
+    cluster.heal_partitions()
+    wait_until(lambda: trace_flow() == ("admitted", None), "the host reaches a router")
     cluster.crash_node("host-0")
     assert trace_flow() == ("unknown", None)  # Only the agent might be down.
     cluster.crash_node("router-0")

@@ -178,6 +178,8 @@ def test_replay_adds_nothing(start_cluster, start_traffic):
         assert lost_count < sent_count / 2
         min_count = sent_count - lost_count - min(copy_count, replay_count)
         assert min_count <= usage[f"{direction}_packets"] <= sent_count
+        # This bound does not depend on the gateway's own counters.
+        assert usage[f"{direction}_packets"] > 0.9 * (sent_count - lost_count)
 
 
 def test_cursor_returns_each_complete_minute_once(start_cluster):

@@ -11,6 +11,7 @@ from harness.churn import assert_delivery
 from harness.cluster import SERVER_ADDRESS
 from harness.taps import (add_tap_guest, attach_guest, connect_pair, is_delivered,
                           run_script, wait_for_egress)
+from harness.vms import get_vm_states
 from harness.waiting import wait_until
 
 IP_MTU_DISCOVER = 10
@@ -50,6 +51,11 @@ def silence_guest(cluster, guest, arp_ignore):
     run_script(cluster, guest, f"""
         sysctl net.ipv4.conf.eth0.arp_ignore={arp_ignore} net.ipv6.conf.eth0.disable_ipv6=1
         ip neighbor replace 169.254.0.1 lladdr 02:00:a9:fe:00:01 dev eth0""")
+
+
+def announce_other_mac_address(cluster, guest):
+    with open_packet_socket(cluster, guest) as packet_socket:
+        packet_socket.send(build_request(RARP_TYPE, 3, OTHER_MAC, "0.0.0.0"))
 
 
 def forget_mac_address(cluster):
@@ -149,8 +155,21 @@ def test_hypervisors_announcement_does_not_replace_the_vms_mac_address(cluster, 
     client, server = connect_pair(cluster, guest)
     silence_guest(cluster, guest, arp_ignore=8)
     forget_mac_address(cluster)
+    announce_other_mac_address(cluster, guest)
+    assert_delivery(server, client)
+
+
+def test_arp_corrects_a_mac_address_that_was_learned_from_an_announcement(cluster, add_guest):
+    guest = add_guest(7)
+    attach_guest(cluster, 7)
+    client, server = connect_pair(cluster, guest)
+    silence_guest(cluster, guest, arp_ignore=8)
+    cluster.crash_node("host-0")  # It loses its tables, which have the address.
+    cluster.start_node("host-0")
+    wait_until(lambda: get_vm_states(cluster, 7) == {"host-0": "accepted"}, "the VM is accepted")
     with open_packet_socket(cluster, guest) as packet_socket:
-        packet_socket.send(build_request(RARP_TYPE, 3, OTHER_MAC, "0.0.0.0"))
+        announce_other_mac_address(cluster, guest)
+        wait_until(lambda: packet_socket.recv(100)[:6] == OTHER_MAC, "the agent has learned it", 10)
     run_script(cluster, guest, "sysctl net.ipv4.conf.eth0.arp_ignore=0")
     assert_delivery(server, client)
 

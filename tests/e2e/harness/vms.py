@@ -1,6 +1,5 @@
 """The attachments of a local cluster's VMs, and its key files."""
 
-import json
 import shutil
 import time
 from pathlib import Path
@@ -11,10 +10,7 @@ from harness.waiting import wait_until
 
 
 def list_vms(cluster: Cluster) -> list[Json]:
-    """Returns those of the known hosts, also if etcd cannot name the registered ones."""
-    result = cluster.run("vm", "list", "--json", check=False)
-    assert result.returncode == 0 or "may have been omitted" in result.stderr, result.stderr
-    vms: list[Json] = json.loads(result.stdout)["vms"]
+    vms: list[Json] = cluster.run_json("vm", "list")["vms"]
     return vms
 
 
