@@ -11,7 +11,7 @@ A reader guessed that a minute was complete: from a delay of 2 s, and from the s
 
 A **ledger** lists the version of each file that the sealed minutes contain. A reader extends it before it returns a minute, with a compare-and-swap of one etcd key, and then copies it to the shards.
 
-- A file or version that appears later gets a *move*: its counts, less those of the version that was sealed, belong to the last minute of the next seal. No file is rewritten.
+- A file or version that appears later gets a *move*: its counts, less those of the version that was sealed, belong to the first minute of the next seal. No file is rewritten.
   A query subtracts the difference at the origin and adds it at the target, modulo 2^64, and skips both if they fall into one interval. So the sum of all files stays the truth, and readers of 0.7.0 get the answers that they got before.
 - The subtraction needs the sealed version, which a later one would replace. So before the swap the reader has the holders *pin* it, as a copy under another name. A running process confirms that its ended minutes are final, so only those of silent and ended processes are pinned.
 - Because the ledger names every file, a missing one is an error for its minutes. Before, only a damaged one was.
@@ -46,6 +46,19 @@ An API instance of 0.7.0 ignores the ledger. A lagging client that reads a late 
 - The model test failed one seed of 30, wrongly: a clock had put counts into the minute that was about to begin, where they belong.
 - `measure_commands.py usage` added 47,000 old files after a seal, and the next page timed out, probably in pinning them all as late files. It now starts a new cluster.
   The same would follow if a whole history first appeared after the first seal, and a cursor of 0.7.0 that had read it would get it again.
+
+## What a tester of the ledger found
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| Late counts were in the sums of two adjacent periods, and one sum then fell | A query put them into the present minute, and the seal into its last | Both use the first unsealed minute, which does not depend on the time | `LateFileTest.QueryAndSeal*` |
+| A damaged late file stopped the cursor for good, at an intact minute | Its move made the target depend on it | A damaged copy whose counts would move is ignored until it is restored. `status` reports it | `LateFileTest.DamagedFile*` |
+| With a shard down, its partner's full disk blocked each seal, and any full disk delayed one by 5 s | Only a holder could pin, on its own disk first. Readers took ENOSPC for busy disk readers | A holder that cannot write pins on another shard. The ledger needs etcd and one shard, and still goes to all. ENOSPC is not retried | `test_minute_is_sealed_although_the_only_holder*` |
+| After all clocks were 30 days ahead for 12 s, sums gave 0 without an error | The future was sealed, so all new counts were late | Partly: such a query fails until the clocks reach the seal's end. The counts still appear only there | `LateFileTest.CountsKeepTheirMinute*` |
+| With a shard down, a restart of its partner blocks each seal, as it blocked reads in 0.7.0 | The partner cannot tell that its disk is complete | None | `test_minute_is_sealed_after_a_restart*` |
+
+Rejected: a sum up to now that seals first, which leaves the disagreement for 2 s of each minute. Unsealing the future, which could change returned minutes.
+Sealing without a complete holder, because a month's sum could then lack a shard's counts without an error. A move also still needs its base, so a late version of a lost file fails its target too.
 
 ## Cost
 

@@ -44,11 +44,13 @@ absl::Status CheckIsSealable(const store::ClusterState& state, const UsageListin
   return MakeError(absl::StatusCode::kUnavailable, "{}", fmt::join(reasons, "; "));
 }
 
-usage::SealRequest MakeSealRequest(const UsageListing& listing) {
+usage::SealRequest MakeSealRequest(const UsageListing& listing, const Ledger& ledger) {
   const usage::Minute end = listing.GetSealableEnd();
-  usage::SealRequest request = {{std::min(listing.first_retained_minute, end), end},
-                                listing.GetPresentMinute(),
-                                ListLatestFiles(listing.inventories)};
+  const usage::Minute present = listing.GetPresentMinute();
+  usage::SealRequest request = {
+      {std::min(listing.first_retained_minute, end), end},
+      present,
+      ListLatestFiles(listing.inventories, GetOpenPeriod(ledger, present))};
   std::set<usage::WriterId> writers;
   for (const FileName& name : request.files) {
     request.period.start = std::min(request.period.start, name.id.start);
@@ -114,7 +116,7 @@ absl::Status PinLedgerFiles(OperatorClient& client, const store::ClusterState& s
   return unpinned_names.empty() ? absl::OkStatus() : status;
 }
 
-// Needs kCopyCount of the shards that can keep a ledger, or all of them.
+// Asks all shards that can keep a ledger, and needs one: a shard that fails counts as silent.
 absl::Status CopyLedger(OperatorClient& client, const UsageListing& listing, const Ledger& ledger) {
   std::vector<ShardId> shards;
   for (const auto& [shard, inventory] : listing.inventories) {
@@ -128,7 +130,7 @@ absl::Status CopyLedger(OperatorClient& client, const UsageListing& listing, con
     ++copy_count;
     return absl::OkStatus();
   });
-  return copy_count >= usage::kCopyCount ? absl::OkStatus() : status;
+  return copy_count > 0 ? absl::OkStatus() : status;
 }
 
 absl::StatusOr<Ledger> ExtendLedger(OperatorClient& client, const store::ClusterState& state,
@@ -151,7 +153,7 @@ absl::StatusOr<Ledger> ExtendLedger(OperatorClient& client, const store::Cluster
   if (copy.sequence >= ledger.sequence) ledger = std::move(copy);
   if (ledger.sealed.end >= min_end) return ledger;
   RETURN_IF_ERROR(CheckIsSealable(state, listing, min_end));
-  const usage::SealRequest request = MakeSealRequest(listing);
+  const usage::SealRequest request = MakeSealRequest(listing, ledger);
   if (request.period.end < min_end) return absl::AbortedError("the clock has been set back");
   ledger = SealMinutes(std::move(ledger), request);
   RETURN_IF_ERROR(PinLedgerFiles(client, state, listing, ledger));

@@ -37,13 +37,9 @@ std::optional<ShardId> FindCompleteHolder(const store::ClusterState& state,
   return std::nullopt;
 }
 
-void AddBestCopies(ShardId holder, const Inventory& inventory,
-                   absl::btree_map<FileId, Copy>& best_copies) {
-  for (const StoredFile& file : inventory.files) {
-    const Copy copy{file, holder};
-    Copy& best = best_copies.try_emplace(file.name.id, copy).first->second;
-    if (copy.GetRank() > best.GetRank()) best = copy;
-  }
+void AddCopy(const Copy& copy, absl::btree_map<FileId, Copy>& best_copies) {
+  Copy& best = best_copies.try_emplace(copy.file.name.id, copy).first->second;
+  if (copy.GetRank() > best.GetRank()) best = copy;
 }
 
 absl::StatusOr<std::set<ShardId>> FindHoldersForSilentShard(const store::ClusterState& state,
@@ -115,9 +111,15 @@ HolderIndex IndexHolders(const Inventories& inventories) {
   return holders;
 }
 
-std::vector<FileName> ListLatestFiles(const Inventories& inventories) {
+std::vector<FileName> ListLatestFiles(const Inventories& inventories, Period open_period) {
   absl::btree_map<FileId, Copy> best_copies;
-  for (const auto& [holder, inventory] : inventories) AddBestCopies(holder, inventory, best_copies);
+  for (const auto& [holder, inventory] : inventories) {
+    for (const StoredFile& file : inventory.files) {
+      const Minute end = file.name.id.GetPeriod().end;
+      if (file.is_damaged && !open_period.Contains({end - 1, end})) continue;
+      AddCopy({file, holder}, best_copies);
+    }
+  }
   std::vector<FileName> names;
   for (const auto& [id, copy] : best_copies) {
     if (id.is_minute && best_copies.contains(id.GetHourFile())) continue;
@@ -154,7 +156,7 @@ absl::StatusOr<std::set<ShardId>> FindOtherHolders(const store::ClusterState& st
   Minute first_retained_minute = 0;
   for (const auto& [holder, inventory] : inventories) {
     if (holder == shard || GetMembership(state, holder) == store::Membership::kRemoved) continue;
-    AddBestCopies(holder, inventory, other_copies);
+    for (const StoredFile& file : inventory.files) AddCopy({file, holder}, other_copies);
     first_retained_minute = std::max(first_retained_minute, inventory.first_retained_minute);
   }
   const auto find_holder = [&](const FileId& id, uint32_t min_version) -> std::optional<ShardId> {

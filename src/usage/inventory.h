@@ -37,8 +37,9 @@ using Inventories = std::map<ShardId, Inventory>;
 using HolderIndex = absl::btree_map<FileName, std::vector<ShardId>>;
 HolderIndex IndexHolders(const Inventories& inventories);
 
-// The highest version of each file, even if it is damaged. Omits pinned and replaced files.
-std::vector<FileName> ListLatestFiles(const Inventories& inventories);
+// The highest version of each file. Omits pinned and replaced files. A damaged copy counts only if
+// its last minute is in `open_period`: otherwise its counts would move, and fail an intact minute.
+std::vector<FileName> ListLatestFiles(const Inventories& inventories, Period open_period);
 
 std::vector<ShardId> ListSilentMembers(const store::ClusterState& state,
                                        const Inventories& inventories);

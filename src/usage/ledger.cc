@@ -36,8 +36,15 @@ void ForgetMinutesBefore(Minute start, Ledger& ledger) {
 
 }  // namespace
 
-void AccountForFiles(std::span<const FileName> files, Minute end, Minute present, Minute target,
-                     Ledger& ledger) {
+Period GetOpenPeriod(const Ledger& ledger, Minute present) {
+  return {ledger.sealed.end, present + kMaxClockLead + 1};
+}
+
+void AccountForFiles(std::span<const FileName> files, Minute end, Minute present,
+                     Minute default_target, Ledger& ledger) {
+  const Period open_period = GetOpenPeriod(ledger, present);
+  const Minute target =
+      ledger.sealed.start < ledger.sealed.end ? ledger.sealed.end : default_target;
   for (const FileName& file : files) {
     const FileId& id = file.id;
     const Period period = id.GetPeriod();
@@ -52,7 +59,7 @@ void AccountForFiles(std::span<const FileName> files, Minute end, Minute present
       const uint32_t base_version = FindOrZero(ledger.versions, minute_id);
       // Only a file that is absent from the ledger can contradict a writer's confirmation.
       const bool is_final = minute < final_end && (base_version > 0 || !id.is_minute);
-      if (!is_final && (minute < ledger.sealed.end || minute > present + kMaxClockLead)) {
+      if (!is_final && (minute < open_period.start || minute >= open_period.end)) {
         AddMove({file, {minute, minute + 1}, base_version, target}, ledger.moves);
         is_accounted = true;
       }
@@ -65,7 +72,7 @@ void AccountForFiles(std::span<const FileName> files, Minute end, Minute present
 Ledger SealMinutes(Ledger ledger, const SealRequest& request) {
   const Minute end = request.period.end;
   ForgetMinutesBefore(request.period.start, ledger);
-  AccountForFiles(request.files, end, request.present, /*target=*/end - 1, ledger);
+  AccountForFiles(request.files, end, request.present, /*default_target=*/end - 1, ledger);
   ++ledger.sequence;
   ledger.sealed.end = end;
   std::erase_if(ledger.final_ends, [&](const auto& entry) {

@@ -43,11 +43,15 @@ struct Ledger {
 // The size of EncodeLedger() after SealMinutes(). It fits into a request to etcd or a shard.
 inline constexpr size_t kMaxLedgerSize = 700'000;
 
-// Adds those of `files` that start before `end`. Their counts move to `target`, which must not be
-// sealed, if their own minute is sealed without them, or if a wrong clock has put them long after
-// `present`. `files` has the latest version of each file, and no minute beside its hour.
-void AccountForFiles(std::span<const FileName> files, Minute end, Minute present, Minute target,
-                     Ledger& ledger);
+// The minutes whose new counts do not move: they are neither sealed nor, by a wrong clock, long
+// after `present`. Its end is before its start if a wrong clock has sealed the future.
+Period GetOpenPeriod(const Ledger& ledger, Minute present);
+
+// Adds those of `files` that start before `end`. Counts outside GetOpenPeriod() move to the first
+// unsealed minute, so that a query and the next seal agree, or to `default_target` if the ledger
+// has no minute. `files` has the latest version of each file, and no minute beside its hour.
+void AccountForFiles(std::span<const FileName> files, Minute end, Minute present,
+                     Minute default_target, Ledger& ledger);
 
 struct SealRequest {
   Period period;  // Ends after the ledger. The minutes before it have expired.

@@ -1,6 +1,7 @@
 #include "usage/ledger.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/random.h"
 #include "usage/read_plan.h"
@@ -126,7 +127,9 @@ class LedgerModel {
 
   void SealEndedMinutes() {
     const Inventories inventories = ListInventories();
-    SealRequest request = {{0, ToMinute(now_)}, ToMinute(now_), ListLatestFiles(inventories)};
+    SealRequest request = {{0, ToMinute(now_)},
+                           ToMinute(now_),
+                           ListLatestFiles(inventories, GetOpenPeriod(ledger_, ToMinute(now_)))};
     for (const auto& [shard, inventory] : inventories) {
       request.period.end = std::min(request.period.end, inventory.open_minute);
       request.final_writers.push_back({shard, *inventory.incarnation});
@@ -197,6 +200,79 @@ TEST(LedgerTest, CursorGetsEachCountOnceAndSealedMinutesNeverChange) {
     move_count += model.GetLedger().moves.size();
   }
   EXPECT_GT(move_count, 100);
+}
+
+// The ledger has version 1 of a file, and ends 10 minutes after it.
+class LateFileTest : public testing::Test {
+ protected:
+  static constexpr Minute kSealedEnd = kLedgerStart + 10;
+  static constexpr FileId kFileId = {ShardId{0}, 1, kLedgerStart};
+
+  void AddFile(const FileName& name, bool is_damaged = false) {
+    Inventory& inventory = inventories_[ShardId{0}];
+    inventory.incarnation = 2;
+    inventory.files.push_back({name, is_damaged});
+  }
+
+  void SealUntil(Minute end) {
+    ledger_ = SealMinutes(
+        ledger_, {{0, end}, end, ListLatestFiles(inventories_, GetOpenPeriod(ledger_, end))});
+  }
+
+  ReadPlan PlanMinute(Minute minute, Minute present) const {
+    return PlanRead(ledger_, inventories_, {{minute, minute + 1}}, present);
+  }
+
+  Ledger ledger_ = SealMinutes({}, {{0, kSealedEnd}, kSealedEnd, {{kFileId, 1}}});
+  Inventories inventories_;
+};
+
+TEST_F(LateFileTest, QueryAndSealGiveLateCountsTheSameMinute) {
+  constexpr Minute kPresent = kSealedEnd + 5;
+  AddFile(ToPinnedName({kFileId, 1}));
+  AddFile({kFileId, 2});
+  const auto list_target_minutes = [&] {
+    std::vector<Minute> minutes;
+    for (Minute minute = kSealedEnd; minute <= kPresent; ++minute) {
+      if (!PlanMinute(minute, kPresent).corrections.empty()) minutes.push_back(minute);
+    }
+    return minutes;
+  };
+  EXPECT_THAT(list_target_minutes(), testing::ElementsAre(kSealedEnd));
+  SealUntil(kPresent);
+  EXPECT_THAT(list_target_minutes(), testing::ElementsAre(kSealedEnd));
+}
+
+TEST_F(LateFileTest, DamagedFileFailsOnlyAnUnsealedMinuteOfItsOwn) {
+  AddFile(ToPinnedName({kFileId, 1}));
+  AddFile({kFileId, 2}, /*is_damaged=*/true);
+  AddFile({{ShardId{0}, 1, kSealedEnd + 1}, 1}, /*is_damaged=*/true);
+  AddFile({{ShardId{0}, 1, kSealedEnd + 600}, 1}, /*is_damaged=*/true);
+  for (const Minute present : {kSealedEnd + 3, kSealedEnd + 4}) {
+    for (Minute minute = kLedgerStart; minute <= present; ++minute) {
+      EXPECT_EQ(PlanMinute(minute, present).gaps.empty(), minute != kSealedEnd + 1) << minute;
+    }
+    SealUntil(present);
+  }
+}
+
+TEST_F(LateFileTest, LateVersionOfALostFileFailsNoOtherMinute) {
+  AddFile({kFileId, 2});
+  SealUntil(kSealedEnd + 1);
+  const bool is_readable = PlanMinute(kSealedEnd, kSealedEnd + 1).gaps.empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
+}
+
+TEST_F(LateFileTest, CountsKeepTheirMinuteAfterAllClocksWereAhead) {
+  constexpr Minute kMinute = kSealedEnd + 1;
+  AddFile({kFileId, 1});
+  SealUntil(kSealedEnd + 30 * kMinutesPerDay);
+  AddFile({{ShardId{0}, 2, kMinute}, 1});
+  EXPECT_THAT(PlanMinute(kLedgerStart, kMinute + 1).gaps, testing::IsEmpty());
+  const ReadPlan plan = PlanMinute(kMinute, kMinute + 1);
+  // The query must fail while it subtracts the counts.
+  EXPECT_EQ(plan.gaps.empty(), plan.corrections.empty());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(plan.gaps.empty()), "plan.gaps");
 }
 
 TEST(LedgerTest, HundredDaysOf64ShardsTakeLittleSpace) {

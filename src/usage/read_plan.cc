@@ -91,12 +91,23 @@ Period GetListingPeriod(const Ledger& ledger, Period period) {
 
 ReadPlan PlanRead(Ledger ledger, const Inventories& inventories, const Query& query,
                   Minute present) {
-  AccountForFiles(ListLatestFiles(inventories), UINT32_MAX, present,
-                  /*target=*/std::max(present, ledger.sealed.end), ledger);
+  const Period open_period = GetOpenPeriod(ledger, present);
+  AccountForFiles(ListLatestFiles(inventories, open_period), UINT32_MAX, present,
+                  /*default_target=*/std::max(present, ledger.sealed.end), ledger);
   ReadPlanner planner(inventories, query);
   for (const auto& [id, version] : ledger.versions) planner.AddFile({id, version});
   for (const Move& move : ledger.moves) planner.AddMove(move);
-  return std::move(planner).Finish();
+  ReadPlan plan = std::move(planner).Finish();
+  const auto is_deferred = [&](const Move& move) {
+    return move.target >= std::max({open_period.start, open_period.end, query.period.end}) &&
+           move.period.Overlaps(query.period);
+  };
+  if (std::ranges::any_of(ledger.moves, is_deferred)) {
+    plan.gaps.push_back(fmt::format(
+        "a wrong clock has sealed the next {} minutes, and new counts appear after them",
+        ledger.sealed.end - present));
+  }
+  return plan;
 }
 
 }  // namespace shardnat::usage

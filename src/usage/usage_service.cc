@@ -4,6 +4,7 @@
 
 #include "base/status.h"
 #include "os/clock.h"
+#include "usage/holders.h"
 
 namespace shardnat::usage {
 namespace {
@@ -16,6 +17,11 @@ constexpr Duration kVerificationInterval = 2s;
 constexpr uint64_t kScrubSize = 4 << 20;
 
 WallTime ReadWallClock() { return std::chrono::system_clock::now(); }
+
+// A reader repeats a request after kResourceExhausted, which does not help on a full disk.
+absl::Status ConvertWriteError(const absl::Status& status) {
+  return absl::IsResourceExhausted(status) ? absl::UnavailableError(status.message()) : status;
+}
 
 // Calls `task` now, and then at each multiple of `interval` on the wall clock.
 std::jthread StartPeriodicThread(Duration interval,
@@ -244,16 +250,24 @@ absl::StatusOr<Records> UsageService::RunQuery(const Query& query, std::span<con
 }
 
 absl::Status UsageService::PinFile(const FileName& name, bool needs_copy) {
-  RETURN_IF_ERROR(files_.PinFile(name));
-  if (!needs_copy) return absl::OkStatus();
-  ASSIGN_OR_RETURN(const auto file, files_.ReadFile(ToPinnedName(name).id));
-  replicator_.PushFile(os::ReadClock(), file.first, file.second).IgnoreError();  // Pulls follow.
-  return absl::OkStatus();
+  absl::Status save_status = files_.PinFile(name);
+  if (absl::IsAborted(save_status) || absl::IsDataLoss(save_status)) return save_status;
+  if (save_status.ok() && !needs_copy) return absl::OkStatus();
+  const FileName pinned_name = ToPinnedName(name);
+  ASSIGN_OR_RETURN(const auto file, files_.ReadFile(save_status.ok() ? pinned_name.id : name.id));
+  if (file.first.version != name.version)
+    return absl::AbortedError("a usage file has been replaced");
+  const bool has_peer = std::ranges::any_of(RankHolders(*options_.get_state(), name.id.shard),
+                                            [&](ShardId shard) { return shard != options_.shard; });
+  // One pin on any disk suffices, because pulls follow.
+  const bool is_copied =
+      has_peer && replicator_.PushFile(os::ReadClock(), pinned_name, file.second).ok();
+  return is_copied ? absl::OkStatus() : ConvertWriteError(save_status);
 }
 
 absl::Status UsageService::StoreLedger(std::string text) {
   RETURN_IF_ERROR(CheckIsLoaded());
-  return ledger_.Store(std::move(text));
+  return ConvertWriteError(ledger_.Store(std::move(text)));
 }
 
 }  // namespace shardnat::usage

@@ -52,7 +52,7 @@ class UsageService {
   // See FileStore::RunQuery(). Saves and copies the counts before it returns them.
   absl::StatusOr<Records> RunQuery(const Query& query, std::span<const FileName> names,
                                    std::span<const Correction> corrections, Minute sealed_end);
-  // See FileStore::PinFile(). With `needs_copy`, also tries to copy the pinned file.
+  // See FileStore::PinFile(). With `needs_copy`, or if the write fails, pins it on another shard.
   absl::Status PinFile(const FileName& name, bool needs_copy);
   absl::Status StoreLedger(std::string text);
   std::string GetLedger() const { return ledger_.GetText(); }

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from harness.api import Api
 from harness.etcd import EtcdClient
+from harness.known_issues import check_promise, known_issue
 from harness.usage_files import get_usage_directory, write_usage_file
 from harness.waiting import wait_until
 
@@ -163,6 +164,41 @@ def test_sum_with_a_silent_shard_is_an_error_unless_its_period_has_ended(start_c
     assert api.send_request("GET", "/v1/tenants/1/usage")[0] == 503
     status, usage = api.send_request("GET", f"/v1/tenants/1/usage?to={(minute + 5) * 60}")
     assert status == 200 and usage["outbound_packets"] == 5
+
+
+def crash_source_of_file(cluster, minute):
+    """Returns the path of the remaining copy of a file with 5 packets."""
+    copy_path = restart_with_file(cluster, minute, 5)
+    wait_for_status_check(cluster)
+    cluster.crash_node("shard-0")
+    cluster.wait_until_healthy(without=["shard-0"])
+    return copy_path
+
+
+def test_minute_is_sealed_although_the_only_holder_of_its_file_cannot_write(start_cluster):
+    cluster = start_cluster(shards=3)
+    minute = get_current_minute() - 10
+    copy_path = crash_source_of_file(cluster, minute)
+    pinned_path = copy_path.with_suffix(".pinned")
+    for path in (pinned_path, copy_path.with_name("ledger")):
+        path.mkdir()  # A rename to it fails.
+    assert count_packets(cluster, "--to", (minute + 5) * 60) == 5
+    assert any((get_usage_directory(cluster, shard) / pinned_path.name).is_file()
+               for shard in SHARDS)
+
+
+@known_issue("a restarted shard cannot confirm that it has all files of a silent one")
+def test_minute_is_sealed_after_a_restart_beside_a_silent_shard(start_cluster):
+    cluster = start_cluster(shards=3)
+    minute = get_current_minute() - 10
+    partner = crash_source_of_file(cluster, minute).relative_to(cluster.state_directory).parts[1]
+    cluster.stop_node(partner)
+    cluster.start_node(partner)
+    cluster.wait_until_healthy(without=["shard-0"])
+    result = cluster.run("tenant", "usage", 1, "--to", (minute + 5) * 60, "--json", check=False)
+    assert result.returncode == 0 or "all counts of shard-0" in result.stderr
+    check_promise(result.returncode == 0, result.stderr)
+    assert json.loads(result.stdout)["outbound_packets"] == 5
 
 
 def test_loss_of_both_copies_fails_only_the_queries_of_their_minute(start_cluster):
