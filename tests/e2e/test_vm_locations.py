@@ -80,8 +80,15 @@ def test_key_rotation_without_etcd_keeps_replies(start_cluster, start_traffic):
     cluster = start_cluster(hosts=1, tenants=VM_COUNT)
     traffic = start_traffic(cluster)
     traffic.open_flows(2 * VM_COUNT)
+    nodes = list_node_names(cluster)
     cluster.crash_node("etcd-0")
-    cluster.run("cluster", "rotate-key")
+    cluster.run("key", "add", get_cluster_key_path(cluster))
+    distribute_keys(cluster, nodes)
+    # The cluster has no registered host, but the command cannot know that.
+    refresh = cluster.run("vm", "refresh", check=False)
+    assert refresh.returncode == 1 and "may have been omitted" in refresh.stderr
+    cluster.run("key", "prune", get_cluster_key_path(cluster))
+    distribute_keys(cluster, nodes)
     cluster.start_node("etcd-0")
     cluster.wait_until_healthy()
     traffic.audit_flows()
