@@ -14,8 +14,12 @@ answers, it first reads etcd, and takes over only if the id is the same. The rea
 
 **What failed.** The first version took the id whenever the link to the owner was up. After a short pause it still is, so the buddy adopted the new id. Now only a message of the owner counts.
 
+A model tester of the fixes found two more faults. A process that started after etcd took the new id from its watch, took over, and reset a quarter
+of the connections. Each replica now saves the id beside its table. And a buddy did not count the owner's rebooted machine as a witness, so with the third of three shards
+stopped, half of the slices never got an owner. It now does, although that machine knows no more than an outdated witness.
+
 **Cost.** A takeover without any witness needs one more request. After a restore it waits for a second shard.
 
 **What stays.** The fork remains possible if etcd keeps its id, as a copied data directory does, or if the only witnesses that answer are outdated too (`RestartAndStoreLossTest.OutdatedWitnessAllowsNoTakeover`).
 
-**Tests.** `StoreLossTest.ReplacedBuddyThatReachesOnlyTheRestoredStoreDoesNotTakeOver`.
+**Tests.** `StoreLossTest.ReplacedBuddy*`, `RestartAndStoreLossTest.RebootedOwnerIsAWitnessOfItsTakeover`.

@@ -31,6 +31,24 @@ TEST(RestartAndStoreLossTest, RestartedShardsWriteEveryRecordBack) {
   sim.AuditAllFlows();
 }
 
+TEST(RestartAndStoreLossTest, RebootedOwnerIsAWitnessOfItsTakeover) {
+  OwnershipScenario sim({.shard_count = 3});
+  sim.ConnectFlows(20);
+  sim.cluster().CrashNode(kShardC);
+  sim.RunFor(3s);
+  sim.IsolateFromStore({kAllShards});
+  sim.cluster().CrashNode(kShardA);
+  sim.store().RestoreBackup({});
+  sim.network().RemoveAllRules();
+  sim.RunFor(3s);
+  ASSERT_EQ(sim.GetOwner(sim.kSlice), kShardA);
+
+  sim.cluster().StartNode(kShardA);
+  ASSERT_TRUE(sim.WaitForRole(kShardB, replication::Role::kOwner));
+  sim.RunFor(1s);
+  sim.AuditAllFlows();
+}
+
 // B and C are cut off before D replaces B. Only they reach the restored store. A known issue.
 TEST(RestartAndStoreLossTest, OutdatedWitnessAllowsNoTakeover) {
   OwnershipScenario sim({.shard_count = 5});

@@ -63,6 +63,18 @@ TEST_F(StoreLossTest, ReplacedBuddyThatReachesOnlyTheRestoredStoreDoesNotTakeOve
   HealAndAuditFlows();
 }
 
+TEST_F(StoreLossTest, ReplacedBuddyDoesNotTakeOverAfterARestartOfItsProcess) {
+  RestoreBackup();
+  sim_.IsolateFromStore({kShardA});
+  sim_.CutLinks({kShardB}, {kShardA, kShardC, kShardD});
+  sim_.cluster().ResumeNode(kShardB);
+  sim_.RunFor(2s);
+  sim_.cluster().RestartProcess(kShardB);
+  sim_.RunFor(5s);
+  EXPECT_EQ(sim_.GetOwner(kSlice), kShardA);
+  HealAndAuditFlows();
+}
+
 TEST_F(StoreLossTest, WitnessPreventsTheResetOfASliceWithAPausedBuddy) {
   sim_.cluster().PauseNode(kShardD);
   for (const Node shard : {kShardA, kShardB}) sim_.cluster().CrashNode(shard);

@@ -256,7 +256,8 @@ void FailureDetector::PollTakeover(Time now, uint64_t offered_generation) {
   const bool is_due = has_restarted ? ConfirmRecord(now, record_.owner.shard)
                                     : ShouldReplaceSilentOwner(now, link.is_up);
   if (!ConfirmDismissal(now, offered_generation) || !is_due || !records_.CanWrite(now)) return;
-  if (!CanTrustRecord(now)) return;
+  // The owner's next incarnation counts as a witness.
+  if (!(has_restarted && link.is_up) && !CanTrustRecord(now)) return;
   if (last_takeover_attempt_.generation != record_.generation + 1) {
     last_takeover_attempt_ = {record_.generation + 1, now,
                               has_restarted ? "has restarted" : "is silent"};

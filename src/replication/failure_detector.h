@@ -52,6 +52,9 @@ class FailureDetector {
            now < record_change_time_ + kMaxLivenessProofTimeout;
   }
   uint64_t contact_generation() const { return contact_generation_; }
+  // The id of the store at the owner's last message, or 0 if it is unknown.
+  store::StoreId contact_store_id() const { return contact_store_id_; }
+  void set_contact_store_id(store::StoreId id) { contact_store_id_ = id; }
   const Attempt& last_takeover_attempt() const { return last_takeover_attempt_; }
 
  private:
@@ -99,8 +102,8 @@ class FailureDetector {
 
   store::SliceRecord record_;  // As of the last Poll().
   Time record_change_time_ = Time::min();
-  uint64_t contact_generation_;          // Each later generation counts as a proof of liveness.
-  store::StoreId contact_store_id_ = 0;  // The watch's at `last_owner_message_time_`.
+  uint64_t contact_generation_;  // Each later generation counts as a proof of liveness.
+  store::StoreId contact_store_id_ = 0;
   Time last_owner_message_time_ = Time::min();
   Time last_input_time_ = Time::min();  // Since the owner was last heard.
   std::optional<Suspicion> suspicion_;

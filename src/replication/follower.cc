@@ -35,6 +35,7 @@ void Follower::Resume(const Resumption& resumption) {
   last_offered_record_ = saved.offered_record;
   if (!resumption.has_table) return;
   resumed_ = saved;
+  detector_.set_contact_store_id(saved.contact_store_id);
   has_table_ = true;
   // This process may record its own setting as the slice's longest lease.
   lease_end_time_ = std::min(resumption.lease_end_time,

@@ -21,10 +21,11 @@ class Follower {
 
   // May only be the first call.
   void Resume(const Resumption& resumption);
-  // Writes the last Offer to `saved`.
+  // Writes the last Offer to `saved`, and the id of the store at the last contact with the owner.
   void SaveOffer(SavedReplica& saved) const {
     saved.offered_stream = last_offered_stream_;
     saved.offered_record = last_offered_record_;
+    saved.contact_store_id = detector_.contact_store_id();
   }
 
   // The caller has passed the records of these two messages to the RecordClient.

@@ -15,6 +15,7 @@ std::string EncodeSavedReplica(const SavedReplica& replica) {
   message.set_proposal_generation(replica.proposal_generation);
   message.set_offered_stream_epoch(replica.offered_stream.epoch);
   message.set_offered_stream_number(replica.offered_stream.number);
+  message.set_contact_store_id(replica.contact_store_id);
   if (replica.offered_record.epoch != 0) {
     message.set_offered_record(store::EncodeRecord(replica.offered_record).value);
   }
@@ -30,7 +31,8 @@ absl::StatusOr<SavedReplica> DecodeSavedReplica(SliceId slice, Bytes bytes) {
       .owned_epoch = message.owned_epoch(),
       .resumption_count = message.resumption_count(),
       .proposal_generation = message.proposal_generation(),
-      .offered_stream = {message.offered_stream_epoch(), message.offered_stream_number()}};
+      .offered_stream = {message.offered_stream_epoch(), message.offered_stream_number()},
+      .contact_store_id = message.contact_store_id()};
   const std::string key = store::GetSliceKey(slice);
   ASSIGN_OR_RETURN(replica.record,
                    store::DecodeSliceRecord({key, message.record(), message.revision()}));

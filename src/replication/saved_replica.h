@@ -23,6 +23,7 @@ struct SavedReplica {
   // The last Offer that it has accepted as follower.
   StreamId offered_stream;
   store::SliceRecord offered_record;
+  store::StoreId contact_store_id = 0;  // See FailureDetector::contact_store_id().
 
   bool operator==(const SavedReplica&) const = default;
 };

@@ -242,10 +242,13 @@ absl::StatusOr<std::optional<shard::SavedShard>> ShardServer::FindNeededTables()
   };
   if (!saved.ok()) return discard_tables(saved.status());
   const store::ClusterStatePointer& seed = (*saved)->cluster_state;
-  // The machine of a removed shard may join another cluster, which has no map yet.
-  if (GetMembership(*seed, (*saved)->identity.settings.shard) == store::Membership::kRemoved &&
-      !(*saved)->IsNeeded(*seed)) {
-    return std::nullopt;
+  if (!(*saved)->IsNeeded(*seed)) {
+    // The machine of a removed shard may join another cluster, which has no map yet.
+    if (GetMembership(*seed, (*saved)->identity.settings.shard) == store::Membership::kRemoved)
+      return std::nullopt;
+    // Other shards have outlived this seed, and may have lost later records with their tables.
+    const auto stored = etcd_->ReadState(kResumptionStoreTimeout);
+    if (stored.ok() && store::WasResetAfterSeed(**stored, *seed)) return std::nullopt;
   }
   // The seed may be the cause of the crashes.
   if (!has_crashed_twice) etcd_->SeedWatch(seed);

@@ -89,6 +89,15 @@ ClusterStatePointer ClusterStateBuilder::ApplyChanges(Revision revision,
   MergeEntries(entries);
   if (const ClusterStatePointer seed = std::exchange(seed_, nullptr)) {
     state_.seed_status = CheckSeed(state_, *seed);
+    // The store has lost a record of the seed, and the cluster has admitted flows without it.
+    if (state_.seed_status.ok() && WasReopenedAfterSeed(state_, *seed)) {
+      ClusterStateBuilder merged = *this;
+      merged.MergeSeed(*seed);
+      if (merged.repairs_ != repairs_) {
+        state_.seed_status =
+            absl::FailedPreconditionError("slices have been reopened since etcd lost records");
+      }
+    }
     if (state_.seed_status.ok()) MergeSeed(*seed);
   }
   auto snapshot = std::make_shared<ClusterState>(state_);

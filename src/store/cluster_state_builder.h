@@ -16,7 +16,7 @@ class ClusterStateBuilder {
   explicit ClusterStateBuilder(uint64_t read_time_ms) { state_.read_time_ms = read_time_ms; }
 
   // The next state that the builder returns also has the records of `seed` that the store has
-  // lost, and their repairs, unless CheckSeed() fails.
+  // lost, and their repairs, unless CheckSeed() fails or WasReopenedAfterSeed().
   void SetSeed(ClusterStatePointer seed) { seed_ = std::move(seed); }
 
   void SetStoreId(StoreId id) { state_.store_id = id; }

@@ -4,6 +4,7 @@
 
 #include "base/status.h"
 #include "store/address_queries.h"
+#include "store/queries.h"
 
 namespace shardnat::store {
 namespace {
@@ -32,6 +33,11 @@ bool IsReallocated(const AddressRecord& stored, const AddressRecord& seed) {
                             &Allocation::start_time_us) == 0;
 }
 
+bool HasLaterReset(const SliceRecord& stored, const ClusterState& seed) {
+  const SliceRecord* known = seed.slices.Find(stored.id);
+  return known != nullptr && stored.reset_count > 0 && stored.initial_epoch > known->initial_epoch;
+}
+
 }  // namespace
 
 absl::Status CheckSeed(const ClusterState& stored, const ClusterState& seed) {
@@ -55,6 +61,17 @@ absl::Status CheckSeed(const ClusterState& stored, const ClusterState& seed) {
                                   ToString(ToAddress(id)));
   }
   return absl::OkStatus();
+}
+
+bool WasResetAfterSeed(const ClusterState& stored, const ClusterState& seed) {
+  return std::any_of(stored.slices.begin(), stored.slices.end(),
+                     [&](const auto& entry) { return HasLaterReset(entry.second, seed); });
+}
+
+bool WasReopenedAfterSeed(const ClusterState& stored, const ClusterState& seed) {
+  return std::any_of(stored.slices.begin(), stored.slices.end(), [&](const auto& entry) {
+    return HasLaterReset(entry.second, seed) && !MayHaveLostFlows(stored, entry.second);
+  });
 }
 
 bool WasWrittenAfterSeed(const SliceRecord& record, const ClusterState& seed) {

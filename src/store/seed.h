@@ -12,6 +12,11 @@ namespace shardnat::store {
 // addresses that contradicts one of `seed`. No merge of the two is then consistent.
 absl::Status CheckSeed(const ClusterState& stored, const ClusterState& seed);
 
+// Whether `stored` has a slice that was reset after `seed` was saved.
+bool WasResetAfterSeed(const ClusterState& stored, const ClusterState& seed);
+// Whether an operator has also reopened such a slice.
+bool WasReopenedAfterSeed(const ClusterState& stored, const ClusterState& seed);
+
 // Whether `record` names a replica that has registered after `seed` was saved.
 bool WasWrittenAfterSeed(const SliceRecord& record, const ClusterState& seed);
 

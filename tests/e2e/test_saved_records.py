@@ -109,6 +109,26 @@ def test_stopped_shards_complete_a_backup_but_keep_later_changes(start_cluster, 
     traffic.audit_flows()
 
 
+def test_evacuated_shard_revives_no_removed_rule_after_a_reset(start_cluster, tmp_path):
+    cluster = start_cluster(shards=4, hosts=1)
+    save_backup(cluster, tmp_path / "backup")
+    cluster.run("policy", "add", "--tenant", 1, "allow", "tcp", "--port", 25)
+    cluster.stop_node("shard-3")
+    cluster.run("policy", "remove", 1, check=False)  # shard-3 cannot confirm it.
+    assert list_rules(cluster) == set()
+    cluster.stop_node("api-0")
+    stop_shards_and_restore(cluster, SHARDS, tmp_path / "backup", rebooted_shards=SHARDS)
+    for shard in SHARDS:
+        cluster.start_node(shard)
+    wait_until(lambda: "slice_closed" in {row["kind"] for row in cluster.get_status()["problems"]},
+               "a slice is reset")
+
+    cluster.start_node("shard-3")
+    wait_until(lambda: all(row["protected"] for row in cluster.get_status()["slices"]),
+               "every slice has two replicas", 30)
+    assert list_rules(cluster) == set()
+
+
 def test_status_reports_slices_that_lack_their_map(start_cluster):
     cluster = start_cluster(shards=3, hosts=1, settings=SHORT_QUARANTINE)
     stop_shards_and_restore(cluster, SHARDS, backup=None, rebooted_shards=SHARDS)
