@@ -20,6 +20,7 @@ Only a host reports a close, 10 s later. Model testers of operations, devices an
 ## What stays open
 
 - A worker that gets a detach and the next attach as one change does not see the detach. A lost watch can cause that. The VM's record would have to keep the counter of its last detach.
+  A model tester cut one shard from etcd for a second, and 18 of 60 closed connections kept their sessions. `OpenCloseIssuesTest.ShardThatMissesADetachEndsItsConnections` is expected to fail.
 - After a host's reboot nobody has the sequence numbers of its idle connections. A probe with wrong numbers draws a RST from a NAT in a live VM ([socket probes](socket-probes.md)),
   and the server still has its socket, so such a probe does not tell a restarted guest from a restored one. `vm detach` does.
   That does not show that no fix exists: [two ways to get the numbers](strictness-since-0.7.0.md#a-hosts-reboot) have not been tried.

@@ -14,6 +14,6 @@ The next connection on a kept port is a session of its own. Lists omit ended ses
 **Rejected.** Logging the end only at the release, with the earlier time: the session would be in no list for 20 minutes, and the time would have to survive restarts.
 
 **A wrong guess.** The start of a kept port's next connection was at first not in snapshots, as a rare case. One minute of load with faults gave 65 rows with the first connection's start, so snapshots have it now.
-It is still not in the pinned tables, so a restarted process gives such a row the earlier start.
+It is still not in the pinned tables, so a restarted process gives such a row the earlier start. `FlowReporterTest.RestartKeepsTheStartOfTheNextConnection` is expected to fail.
 
 **Tests.** `test_session_that_keeps_its_port_after_a_crash_has_ended`, and `FlowReporterTest`.

@@ -24,3 +24,13 @@ An exchange of at most ten queries is imported after the end of the old attachme
 ## Tests
 
 `DnsTest.MovedFlowNeedsNoBuddy`. `DnsTest.ExchangeThatContinuesAfterAMoveEndsWithItsLastResponse` checks that the notice still works.
+
+## Regression: a move from a host of 0.7.0
+
+A model tester found that 23 of 40 continued exchanges kept their sessions for the UDP timeout. That release exports a tag with its lowest bit set, which differs from the session's for half of the numbers.
+A packet with such a tag raises the session's number, so the notice ended nothing.
+
+The import now drops a tag that is not the low half of the number, and the next query takes a new number, as in 0.7.0.
+Correcting the tag was rejected: that release does not say whether it has sent a notice, which could then end the continued exchange.
+
+`FlowImporterTest.DnsExchangeContinuesOnlyWithTheTagOfItsNumber` shows it.

@@ -11,3 +11,12 @@ The VM's own RST still counts after four unanswered probes. It is what the VM wo
 **Cost.** If a server aborts, and the firewalls of both ends drop the probes, the session lasts for the idle timeout.
 
 **Test.** `IgnoredResetTest.SilentConnectionKeepsItsSession`, which was the expected failure, and `FlowScannerTest.InboundResetCountsOnlyAfterAnEndpointConfirmsIt`.
+
+## Open regression: aborts during an agent's outage
+
+A model tester found that this cost needs only ordinary firewalls. Linux's conntrack accepts a probe for 10 s after a RST, so the probes of an agent that was away for 12 s get no answer.
+40 of 40 aborted connections kept their sessions and filled the cap. 0.7.0 ended them.
+
+It is not fixed. The host sees the same segments and the same silence as in the bug above, so counting the RST after late probes would end such a live connection again.
+
+`FlowScannerTest.AbortBetweenTwoFirewallsEndsAfterAnAgentsOutage` is expected to fail.

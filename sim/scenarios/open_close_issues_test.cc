@@ -33,6 +33,30 @@ TEST(OpenCloseIssuesTest, ConnectionOfARestartedVmLeavesTheCapAfterItsHostsReboo
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_admitted), "is_admitted");
 }
 
+// The store records a detach and the next attach while the shards may be cut from it.
+size_t CountSessionsAfterDetachAndAttach(bool is_store_reachable) {
+  OwnershipScenario sim;
+  const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
+  const Network::RuleId cut = sim.CutLinks({kAllShards}, {kStore});
+  if (is_store_reachable) sim.network().RemoveRule(cut);
+  sim.cluster().DetachVm(sim.GetVm());
+  sim.traffic().AbandonFlow(flow);
+  sim.RunFor(100ms);
+  // The simulator raises the move counter only for a VM that is attached.
+  for (int count = 0; count < 2; ++count) sim.cluster().MoveVm(sim.GetVm(), Node::Host(1));
+  sim.RunFor(1s);
+  if (!is_store_reachable) sim.network().RemoveRule(cut);
+  sim.RunFor(20s);
+  EXPECT_TRUE(sim.WaitUntilHealthy());
+  return sim.cluster().ListSessions(sim.GetOwner(sim.kSlice), sim.kSlice).size();
+}
+
+TEST(OpenCloseIssuesTest, ShardThatMissesADetachEndsItsConnections) {
+  ASSERT_EQ(CountSessionsAfterDetachAndAttach(/*is_store_reachable=*/true), 0);
+  const size_t session_count = CountSessionsAfterDetachAndAttach(/*is_store_reachable=*/false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(session_count, 0), "session_count");
+}
+
 // Whether the server of a closed connection gets a segment that its SYN cookie would accept.
 bool IsHandshakeAckRepeated(bool loses_confirmations) {
   constexpr uint8_t kFinAck = packet::tcp::kFin | packet::tcp::kAck;

@@ -135,7 +135,9 @@ std::optional<FlowEntry> FlowImporter::RestoreConnection(Time now, AttachmentKey
   const PacketTime time{.now = ToCoarseTime(now)};
   FlowEntry entry = MakeFlowEntry(id, time);
   entry.number = {words[1], words[2], words[3]};
-  entry.flow_tag = words[4];
+  // For a DNS exchange, an agent of 0.7.0 may export another tag than its session's.
+  const bool has_session_tag = !id.IsDns() || words[4] == entry.number.counter_low;
+  entry.flow_tag = has_session_tag ? words[4] : tunnel::kUnknownFlowTag;
   const auto* state = reinterpret_cast<const uint8_t*>(&words[kStateIndex]);
   if (is_tcp) {
     entry.tcp = LoadUnaligned<TcpConnection>(state);

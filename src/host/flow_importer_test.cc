@@ -63,6 +63,25 @@ TEST_F(FlowImporterTest, CountsTheFlowsWithoutRoom) {
   EXPECT_EQ(dropped_count + CountFlows(kDestination), 500);
 }
 
+TEST_F(FlowImporterTest, DnsExchangeContinuesOnlyWithTheTagOfItsNumber) {
+  constexpr uint64_t kCounter = 1000;
+  constexpr size_t kTagIndex = 4;
+  const PacketTime time{ToCoarseTime(now_), kCounter};
+  importer_.StartImport(now_, kDestination);
+  // An agent of 0.7.0 exports the second tag.
+  for (const tunnel::FlowTag tag : {kCounter, kCounter | 1}) {
+    const Tuple tuple = MakeTuple(tag, {{1}, packet::udp::kDnsPort});
+    flows_.TrackOutbound({.id = {kSource, tuple, packet::Protocol::kUdp}, .dns_id = 1}, time);
+    ExportedFlows exported = ExportFlows(flows_, kSource, /*has_ended=*/true);
+    exported.connections.back().second[kTagIndex] = tag;
+    importer_.ImportFlows(now_, kDestination, exported);
+    const FlowPacket query{.id = {kDestination, tuple, packet::Protocol::kUdp}, .dns_id = 2};
+    const tunnel::PacketMarks marks = flows_.TrackOutbound(query, time).marks;
+    EXPECT_EQ(marks.flow_tag, tag == kCounter ? tag : tunnel::kUnknownFlowTag);
+    EXPECT_EQ(marks.connection_number.IsSet(), tag != kCounter);
+  }
+}
+
 TEST_F(FlowImporterTest, FinishCanBeRepeatedUntilTheTimeout) {
   importer_.StartImport(now_, kDestination);
   EXPECT_TRUE(importer_.FinishImport(kDestination));

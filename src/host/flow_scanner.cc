@@ -216,7 +216,6 @@ Time FlowScanner::CheckProbe(Time now, FlowSnapshot& entry, const tunnel::FlowTi
     probes.awaits_vm = true;
     probes.last_time = ToCoarseTime(now);
     ++probes.count;
-    entry.tcp.TrackVmProbe();
     if (!flows_.ReplaceEntry(entry)) return now;
     probed_entries_.push_back(entry);
   }
@@ -271,8 +270,11 @@ void FlowScanner::FlushNotices(Time now) {
 void FlowScanner::FlushProbes(Time now) {
   for (const FlowEntry& entry : probed_entries_) {
     // The tuple may have been reused while earlier probes were sent.
-    const std::optional<FlowSnapshot> current = flows_.FindEntry(entry.id);
+    std::optional<FlowSnapshot> current = flows_.FindEntry(entry.id);
     if (!current || !current->probes.awaits_vm) continue;
+    // A SYN after this write has its SYN-ACK withheld, so the probe must then be sent.
+    current->tcp.TrackVmProbe();
+    if (!flows_.ReplaceEntry(*current)) continue;
     delegate_.SendProbe(now, entry, packet::Direction::kInbound, entry.tcp.GetVmProbe());
     if (!entry.probes.awaits_remote) continue;
     delegate_.SendProbe(now, entry, packet::Direction::kOutbound, entry.tcp.GetRemoteProbe());

@@ -1,5 +1,6 @@
 #include "host/flow_scanner.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <functional>
@@ -274,6 +275,26 @@ TEST_F(FlowScannerTest, InboundResetCountsOnlyAfterAnEndpointConfirmsIt) {
   EXPECT_FALSE(RunFor(200s).empty());
 }
 
+// A known issue: see journal/bug-silence-confirms-a-reset.md.
+TEST_F(FlowScannerTest, AbortBetweenTwoFirewallsEndsAfterAnAgentsOutage) {
+  const auto is_notice_sent = [&](Duration outage) {
+    ++inside_port_;
+    OpenAndResetConnection();
+    // Both conntracks drop the probes from 10 s after the RST on.
+    on_probe_ = [&, conntrack_expiry_time = now_ + 10s] {
+      vm_answer_ = now_ < conntrack_expiry_time ? std::optional(kVmReset) : std::nullopt;
+    };
+    now_ += outage;
+    StartAgent();
+    const std::vector<CloseNotice> notices = RunFor(200s);
+    for (const CloseNotice& notice : notices) scanner_->HandleAck(attachment_, notice);
+    return !notices.empty();
+  };
+  ASSERT_TRUE(is_notice_sent(/*outage=*/5s));
+  const bool has_ended = is_notice_sent(/*outage=*/12s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_ended), "has_ended");
+}
+
 TEST_F(FlowScannerTest, OneSynAckIsWithheldIfItsSynMayHaveCrossedAProbe) {
   for (const auto& [is_answered, delay, is_withheld] :
        {std::tuple(false, 0ms, true), std::tuple(true, 0ms, false),
@@ -335,6 +356,16 @@ TEST_F(FlowScannerTest, TupleThatIsReusedDuringABatchOfProbesGetsNone) {
   on_probe_ = [&] { SendSyn(); };
   RunFor(3s);
   EXPECT_EQ(vm_probes_.size(), 1);
+}
+
+TEST_F(FlowScannerTest, NoSynAckIsWithheldForAProbeThatWasNotSent) {
+  OpenAndResetConnection();
+  ++inside_port_;
+  OpenAndResetConnection();
+  on_probe_ = [&] { SendSyn(); };
+  RunFor(3s);
+  const FlowPacket syn_ack{MakeId(Protocol::kTcp, 443), {899, 900, 100, 0, tcp::kSyn | tcp::kAck}};
+  EXPECT_EQ(flows_->TrackInbound(now_, syn_ack).action, FlowAction::kForward);
 }
 
 TEST_F(FlowScannerTest, CloseWithTwoFinsNeedsNoProbe) {

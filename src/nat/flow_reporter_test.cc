@@ -1,8 +1,10 @@
 #include "nat/flow_reporter.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "nat/saved_tables.h"
 #include "nat/testing/test_replica.h"
 
 namespace shardnat::nat {
@@ -143,6 +145,27 @@ TEST_F(FlowReporterTest, SnapshotHasTheStartOfTheNextConnection) {
   successor.logger().Delete(now_ += 2s, *successor.table().FindByFlow(MakeExampleFlow(1)));
   successor.CommitLog(now_);
   EXPECT_EQ(sink.events.back().stamp.value().age, ToTickCount(3s));
+}
+
+// A known issue: see journal/bug-ended-sessions-look-live.md.
+TEST_F(FlowReporterTest, RestartKeepsTheStartOfTheNextConnection) {
+  const auto get_age_after_restart = [&] {
+    RecordingSink sink(0s);
+    TestReplica next(kSettings, 32, now_, &sink);
+    EXPECT_TRUE(next.Restore(now_, {.sessions = {session_}}).ok());
+    next.StartOwning(now_);
+    next.logger().Delete(now_, *next.table().FindByFlow(MakeExampleFlow(1)));
+    next.CommitLog(now_);
+    return sink.events.back().stamp.value().age;
+  };
+  ASSERT_EQ(get_age_after_restart(), ToTickCount(5s));
+  KeepPortForFormerReplica();
+  owner_.logger().EndSession(now_, *session_);
+  owner_.logger().ReviveSession(now_ += 10s, *session_, {});
+  owner_.CommitLog(now_);
+  now_ += 3s;
+  const auto logged_age = get_age_after_restart();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(logged_age, ToTickCount(3s)), "logged_age");
 }
 
 }  // namespace
