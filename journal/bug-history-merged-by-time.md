@@ -17,4 +17,7 @@ Records without a stamp, of earlier releases, are still merged by time, but only
 
 **Cost.** 26 more bytes of replication for each end. Segments have the format `SNATFLW3`, which 0.7.0 refuses to read. While a replica of 0.7.0 takes part, an end after a fault can still be listed twice.
 
+**Open.** A model tester lost a machine in the middle of an upgrade, and got 104 rows for 100 connections. A replica of 0.7.0 logs the release of a kept port as a deletion, up to 20 minutes after the stamped end.
+Equal start times would identify it, but the two records can be pages apart, and 0.7.0 gives the port's next connection the same start. `HistoryTest.ListsASessionOnceWhosePortAnEarlierReleaseFreedLater` is expected to fail.
+
 **Tests.** `test_history_has_each_quick_reconnection_of_one_tuple`, `HistoryTest.ListsEachQuickSessionOfOneTupleOnce`, `FlowReporterTest.DeleteIsLoggedAtItsCommitWithTheOwnersTime`.

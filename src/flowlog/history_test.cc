@@ -1,5 +1,6 @@
 #include "flowlog/history.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/random.h"
@@ -128,6 +129,18 @@ TEST_F(HistoryTest, ListsEachQuickSessionOfOneTupleOnce) {
     }
     for (const size_t limit : {1, 100}) EXPECT_TRUE(ListHistory({}, {}, limit) == logs[0]);
   }
+}
+
+// A known issue: see journal/bug-history-merged-by-time.md.
+TEST_F(HistoryTest, ListsASessionOnceWhosePortAnEarlierReleaseFreedLater) {
+  BindingRecord end = MakeDeletion(1, kHistoryStart, kHistoryStart + 10s);
+  end.kind = EventKind::kEnded;
+  end.has_stamp = true;
+  WriteLog(0, {end}, 1);
+  ASSERT_EQ(ListHistory({}, {}, 100).size(), 1);
+  WriteLog(1, {MakeDeletion(1, kHistoryStart, kHistoryStart + 30s)}, 1);
+  const size_t row_count = ListHistory({}, {}, 100).size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(row_count, 1), "row_count");
 }
 
 TEST_F(HistoryTest, PageAmongSimultaneousEndsTransfersAboutItsOwnSize) {
