@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 #include "base/status.h"
 #include "os/clock.h"
@@ -21,6 +22,9 @@ constexpr Duration kWriteRetryInterval = 1s;
 constexpr Duration kWriteTimeout = 10s;
 // It has the time at which the log has replaced a lost one.
 constexpr std::string_view kReplacementFileName = "replacement-time";
+// It exists from the first registration to the first record, while no segment shows that the
+// directory is not new.
+constexpr std::string_view kUnusedFileName = "unused";
 
 absl::StatusOr<WallTime> ReadReplacementTime(const std::filesystem::path& directory) {
   const absl::StatusOr<std::string> text = os::ReadFile(directory / kReplacementFileName);
@@ -66,10 +70,15 @@ nat::FlowEventSink* FlowLog::GetSink(int worker_index) {
   return queues_.empty() ? nullptr : queues_[worker_index].get();
 }
 
-absl::Status FlowLog::RecordPredecessor() const {
-  if (!was_empty_) return absl::OkStatus();
-  return os::WriteFileAtomically(settings_.directory / kReplacementFileName,
-                                 FormatWallTime(ReadWallClock()), os::kPrivateFileMode);
+absl::Status FlowLog::RecordRegistration(bool has_predecessor) const {
+  const std::filesystem::path unused_path = settings_.directory / kUnusedFileName;
+  std::error_code error;
+  if (!was_empty_ || std::filesystem::exists(unused_path, error)) return absl::OkStatus();
+  if (has_predecessor) {
+    RETURN_IF_ERROR(os::WriteFileAtomically(settings_.directory / kReplacementFileName,
+                                            FormatWallTime(ReadWallClock()), os::kPrivateFileMode));
+  }
+  return os::WriteFileAtomically(unused_path, "", os::kPrivateFileMode);
 }
 
 FlowLogStatus FlowLog::GetStatus() const {
@@ -158,6 +167,9 @@ void FlowLog::WriteEntries(MutableBytes entries, size_t binding_count) {
     const absl::Status status = directory_->AppendEntries(entries);
     ReportDiskStatus(status);
     if (status.ok()) {
+      if (std::error_code error; !std::exchange(has_written_, true)) {
+        std::filesystem::remove(settings_.directory / kUnusedFileName, error);
+      }
       written_count_ += binding_count;
       return;
     }

@@ -42,9 +42,9 @@ class FlowLog {
   // The sink for one worker's thread. Null if both the directory and IPFIX are disabled.
   nat::FlowEventSink* GetSink(int worker_index);
 
-  // The shard has run before this process. If the log was empty at its start, it has replaced a
-  // lost one, and the directory records that. Blocks on the disk.
-  absl::Status RecordPredecessor() const;
+  // `has_predecessor`: an earlier process of the shard may have logged records. A new directory has
+  // then replaced a lost one, and records that. Blocks on the disk.
+  absl::Status RecordRegistration(bool has_predecessor) const;
 
   // These three are thread-safe.
   FlowLogStatus GetStatus() const;
@@ -88,6 +88,7 @@ class FlowLog {
   std::optional<LogDirectory> directory_;
   std::optional<io::UdpSocket> ipfix_socket_;
   IpfixEncoder ipfix_encoder_;
+  bool has_written_ = false;
   Time last_write_loss_time_ = Time::min();
   Time write_retry_time_ = Time::min();
   std::vector<BindingRecord> exported_records_;

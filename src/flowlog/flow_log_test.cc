@@ -93,6 +93,25 @@ TEST_F(FlowLogTest, ExportsOnlyOwnersCreationsAndDeletions) {
   EXPECT_EQ(log_->GetStatus().exported_record_count, 1);
 }
 
+TEST_F(FlowLogTest, RestartWithoutSegmentsIsALossOnlyAfterARecord) {
+  const auto restart_and_get_loss_time = [&](bool has_predecessor) {
+    log_.reset();
+    StartLog({.directory = directory_.GetPath()});
+    EXPECT_TRUE(log_->RecordRegistration(has_predecessor).ok());
+    return log_->ScanHistory({.limit = 1}).value().loss_time;
+  };
+  EXPECT_EQ(restart_and_get_loss_time(/*has_predecessor=*/false), WallTime());
+  EXPECT_EQ(restart_and_get_loss_time(/*has_predecessor=*/true), WallTime());
+  ReportBinding(1);
+  EXPECT_EQ(restart_and_get_loss_time(/*has_predecessor=*/true), WallTime());
+
+  const SegmentPaths paths = GetSegmentPaths(directory_.GetPath(), 1);
+  ASSERT_TRUE(std::filesystem::remove(paths.entries) && std::filesystem::remove(paths.index));
+  const WallTime loss_time = restart_and_get_loss_time(/*has_predecessor=*/true);
+  EXPECT_GT(loss_time, WallTime());
+  EXPECT_EQ(restart_and_get_loss_time(/*has_predecessor=*/true), loss_time);
+}
+
 TEST_F(FlowLogTest, DisabledLogHasNoSink) {
   StartLog({});
   EXPECT_EQ(log_->GetSink(0), nullptr);

@@ -408,8 +408,10 @@ absl::StatusOr<store::ClusterStatePointer> ShardServer::RegisterIncarnation() {
   std::optional<bool> has_predecessor;
   const auto plan_registration = [&](const store::ClusterState& state) {
     // An earlier attempt of this process may have succeeded without a reply.
-    if (!has_predecessor.has_value())
-      has_predecessor = state.registrations.Find(registration.id) != nullptr;
+    if (!has_predecessor.has_value()) {
+      has_predecessor = state.registrations.Find(registration.id) != nullptr &&
+                        state.intents.Find(registration.id) != nullptr;  // A spare logs nothing.
+    }
     prefix_history_->CompleteRegistration(state, registration);
     return store::PlanRegistration(state, registration);
   };
@@ -421,8 +423,9 @@ absl::StatusOr<store::ClusterStatePointer> ShardServer::RegisterIncarnation() {
   while (true) {
     absl::StatusOr<store::ClusterStatePointer> state = attempt_registration();
     identity_.incarnation = registration.incarnation;
-    if (state.ok() && has_predecessor == true) {
-      if (const absl::Status status = flow_log_->RecordPredecessor(); !status.ok()) {
+    if (state.ok()) {
+      if (const absl::Status status = flow_log_->RecordRegistration(has_predecessor == true);
+          !status.ok()) {
         GetEventSink().ReportEvent({Event::Severity::kError, "flow_log_failed", status.ToString()});
       }
     }

@@ -109,3 +109,18 @@ def test_history_says_that_the_logs_of_a_replaced_disk_and_a_retired_shard_are_m
     assert "shard-0 has lost records" in result.stderr and "shard-1 was removed" in result.stderr
     assert Api(cluster).send_request("GET", "/v1/sessions/history?tenant=1")[0] == 409
     assert list_history(cluster, "--from", time.time()) == []
+
+
+def test_restart_of_spares_loses_no_records(start_cluster):
+    cluster = start_cluster(hosts=1, tenants=1, map_delay="1h")
+    open_udp_flows(cluster, 8)
+    cluster.run("session", "delete", "--tenant=1")
+    history = wait_for_history(cluster, 8)
+    for _ in range(2):
+        shard = cluster.run("cluster", "add-shard", "--spare").stdout.strip()
+        cluster.stop_node(shard)
+        # A spare of release 0.7.0 leaves no file.
+        shutil.rmtree(cluster.state_directory / "nodes" / shard / "flow-log")
+        cluster.start_node(shard)
+        cluster.run("shard", "add", shard)
+    assert list_history(cluster) == history
