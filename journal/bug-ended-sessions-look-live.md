@@ -16,4 +16,7 @@ The next connection on a kept port is a session of its own. Lists omit ended ses
 **A wrong guess.** The start of a kept port's next connection was at first not in snapshots, as a rare case. One minute of load with faults gave 65 rows with the first connection's start, so snapshots have it now.
 It is still not in the pinned tables, so a restarted process gives such a row the earlier start. `FlowReporterTest.RestartKeepsTheStartOfTheNextConnection` is expected to fail.
 
+**Open.** After a crashed shard's return, a model tester got the first connection's start and no end from `whois --at` for 16 of 40 second connections. A snapshot has the starts after all sessions, so its receiver has already logged the earlier one, and `whois` takes the first log that has the binding.
+Each start must precede its session in the same chunk. Preferring the latest start was rejected, since a paused buddy's is late. Lists and `trace` also show the first connection's age. `FlowReporterTest.SnapshotsReceiverLogsTheStartOfTheNextConnection` is expected to fail.
+
 **Tests.** `test_session_that_keeps_its_port_after_a_crash_has_ended`, and `FlowReporterTest`.

@@ -168,5 +168,25 @@ TEST_F(FlowReporterTest, RestartKeepsTheStartOfTheNextConnection) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(logged_age, ToTickCount(3s)), "logged_age");
 }
 
+// A known issue: see journal/bug-ended-sessions-look-live.md.
+TEST_F(FlowReporterTest, SnapshotsReceiverLogsTheStartOfTheNextConnection) {
+  const auto get_age_after_snapshot = [&] {
+    owner_.unsent_records.clear();
+    RecordingSink sink(0s);
+    TestReplica receiver(kSettings, 32, now_, &sink);
+    owner_.SendSnapshot(now_, receiver);
+    EXPECT_THAT(sink.kinds, ElementsAre(kActive));
+    return sink.events.at(0).age;
+  };
+  ASSERT_EQ(get_age_after_snapshot(), 5s);
+  KeepPortForFormerReplica();
+  owner_.logger().EndSession(now_, *session_);
+  owner_.logger().ReviveSession(now_ += 10s, *session_, {});
+  owner_.CommitLog(now_);
+  now_ += 3s;
+  const Duration logged_age = get_age_after_snapshot();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(logged_age, 3s), "logged_age");
+}
+
 }  // namespace
 }  // namespace shardnat::nat
