@@ -19,4 +19,10 @@ would make the API ask every host. Recording the destination itself first would 
 **Cost.** One more write to etcd before a move. `vm move` still works without etcd, after 0.6 s more, and such a move has no pending record. Neither has a move
 of 0.7.0. The destination keeps its import open for 30 s, so a later repetition reports once that the entries were not copied.
 
+**A regression of this fix**, found by a model tester of the fixes: the next command also finished a move that no shard had accepted, because its destination
+was cut from the gateway. That removed the attachment that worked, even if the command was then refused, and a PUT to the source reported the VM on the wrong host.
+Now a command for another host finishes a move only if the destination's attachment is accepted or the source's has ended. Otherwise it supersedes the move, and
+removes that attachment after its own is recorded. A refused command restores the earlier pending move, and a report of lost entries names the VM's final host.
+Rolling the move back first was rejected: its command may still run, and may just have removed the source. The check costs one request to the source's host.
+
 **Tests.** `test_interrupted_moves.py`.

@@ -114,12 +114,14 @@ bool FlowTransfer::RemoveSource() {
 
 absl::Status FlowTransfer::Finish(VmRecorder& recorder, const wire::Attachment* intermediate) {
   if (status_.ok()) status_ = CopyFlows(recorder, intermediate);
-  if (status_.ok()) return status_;
+  return status_.ok() ? status_ : MakeLossError(destination_.host);
+}
+
+absl::Status FlowTransfer::MakeLossError(HostId final_host) const {
   return MakeError(absl::StatusCode::kDataLoss,
                    "VM {} is on {}, but its flow entries were not copied: {}; connections that it "
                    "has open may keep their sessions after they end",
-                   ToNumber(destination_.vm), ToString(destination_.host),
-                   std::string(status_.message()));
+                   ToNumber(destination_.vm), ToString(final_host), std::string(status_.message()));
 }
 
 absl::Status FlowTransfer::RetryRequest(const std::function<absl::Status()>& request) {

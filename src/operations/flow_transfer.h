@@ -20,6 +20,8 @@ class FlowTransfer {
   // passes the `intermediate` attachment, after its removal, and the tuples that it has used are
   // left out. The error is for the user of a command that has otherwise succeeded.
   absl::Status Finish(VmRecorder& recorder, const wire::Attachment* intermediate = nullptr);
+  // The error of a failed Finish(), for a command that leaves the VM on `final_host`.
+  absl::Status MakeLossError(HostId final_host) const;
 
  private:
   absl::Status RetryRequest(const std::function<absl::Status()>& request);

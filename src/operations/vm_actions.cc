@@ -177,6 +177,25 @@ tunnel::AttachmentToken IssueAttachment(const wire::Key& key, wire::Attachment a
   return tunnel::IssueToken(key, attachment, host_endpoint);
 }
 
+bool HasMoveTakenEffect(OperatorClient& client, const store::VmRecord& record,
+                        const AttachedVm& pending) {
+  if (pending.HasState(AttachmentState::kAccepted)) return true;
+  const auto vms = FetchHostVms(client, record.host);
+  if (!vms.ok()) return false;
+  const absl::StatusOr<AttachedVm> source = VmList{*vms}.FindVm(record.id);
+  return !source.ok() || source->IsSuperseded(&record) ||
+         IsPendingMove(record, source->config.attachment);
+}
+
+void RemovePendingAttachment(OperatorClient& client, const store::VmRecord& record,
+                             HostId current_host) {
+  if (!record.HasPendingMove() || record.pending_host == current_host) return;
+  wire::Attachment pending = ToAttachment(record);
+  pending.host = record.pending_host;
+  pending.move_counter = record.pending_move_counter;
+  RemoveFromHost(client, pending).IgnoreError();  // The shards refuse it in any case.
+}
+
 absl::Status FinishPendingMove(OperatorClient& client, VmRecorder& recorder,
                                const store::VmRecord& record, const tunnel::AttachmentToken& token,
                                HostId next_host) {
@@ -185,8 +204,11 @@ absl::Status FinishPendingMove(OperatorClient& client, VmRecorder& recorder,
   const auto device_action = next_host == source.host ? DeviceAction::kKeep : DeviceAction::kDelete;
   // Like any attach, it does without the flow entries of a host that is down.
   const bool has_source_ended = RemoveFromHost(client, source, device_action).ok();
-  absl::Status transfer_status =
-      has_source_ended ? FlowTransfer(client, source, token).Finish(recorder) : absl::OkStatus();
+  absl::Status transfer_status;
+  if (has_source_ended) {
+    FlowTransfer transfer(client, source, token);
+    if (!transfer.Finish(recorder).ok()) transfer_status = transfer.MakeLossError(next_host);
+  }
   const bool is_retained =
       !has_source_ended || MayHaveUnsavedRemoval(client, {ToString(source.host)});
   RETURN_IF_ERROR(CommitReplacement(client, recorder, token, source, is_retained));
@@ -196,9 +218,20 @@ absl::Status FinishPendingMove(OperatorClient& client, VmRecorder& recorder,
 absl::StatusOr<AttachedVm> FindCurrentAttachment(OperatorClient& client, VmId vm) {
   const VmList list = ListVms(client, kStatusTimeout);
   absl::StatusOr<AttachedVm> found = list.FindVm(vm);
+  if (list.unreachable_hosts.empty() &&
+      (!found.ok() || found->HasState(AttachmentState::kAccepted))) {
+    return found;
+  }
+  const std::optional<store::VmRecord> record = VmRecorder(client, kStatusTimeout).ReadRecord(vm);
+  if (found.ok() && record && IsPendingMove(*record, found->config.attachment) &&
+      !HasMoveTakenEffect(client, *record, *found)) {
+    for (const AttachedVm& source : list.vms) {
+      const wire::Attachment& attachment = source.config.attachment;
+      if (attachment.vm == vm && attachment.host == record->host) return source;
+    }
+  }
   if (list.unreachable_hosts.empty()) return found;
   // A host that is cut from the routers still lists an ended attachment as accepted.
-  const std::optional<store::VmRecord> record = VmRecorder(client, kStatusTimeout).ReadRecord(vm);
   if (found.ok() && found->HasState(AttachmentState::kAccepted) && record && !record->is_detached &&
       record->host == found->config.attachment.host &&
       record->move_counter == found->config.attachment.move_counter) {
@@ -228,8 +261,9 @@ absl::Status MoveVm(OperatorClient& client, VmRecorder& recorder, const Attached
   VmRecorder optional_recorder(client, kStatusTimeout);
   VmRecorder& first_recorder = requires_store ? recorder : optional_recorder;
   absl::Status transfer_status;
-  if (const auto record = first_recorder.ReadRecord(token.vm);
-      record && IsPendingMove(*record, old_attachment)) {
+  const std::optional<store::VmRecord> record = first_recorder.ReadRecord(token.vm);
+  if (record && IsPendingMove(*record, old_attachment) &&
+      (token.host == old_attachment.host || HasMoveTakenEffect(client, *record, source))) {
     transfer_status =
         FinishPendingMove(client, recorder, *record, source.config.attachment, token.host);
     if (!absl::IsDataLoss(transfer_status)) RETURN_IF_ERROR(transfer_status);
@@ -270,6 +304,9 @@ absl::Status MoveVm(OperatorClient& client, VmRecorder& recorder, const Attached
   const bool is_retained =
       may_remain_on_source || MayHaveUnsavedRemoval(client, {ToString(old_attachment.host)});
   RETURN_IF_ERROR(CommitReplacement(client, recorder, token, old_attachment, is_retained));
+  if (record && !IsPendingMove(*record, old_attachment)) {
+    RemovePendingAttachment(client, *record, token.host);
+  }
   RETURN_IF_ERROR(UpdateSigningKey(client, recorder, destination));
   return transfer_status;
 }

@@ -26,6 +26,14 @@ absl::Status CommitReplacement(OperatorClient& client, VmRecorder& recorder,
 tunnel::AttachmentToken IssueAttachment(const wire::Key& key, wire::Attachment attachment,
                                         Endpoint host_endpoint, VmRecorder* recorder = nullptr);
 
+// Whether `pending`, the attachment of the pending move of `record`, has replaced the recorded one.
+// If not, the VM may still work on the recorded host, so the move is superseded and not finished.
+bool HasMoveTakenEffect(OperatorClient& client, const store::VmRecord& record,
+                        const AttachedVm& pending);
+// Call it once an attachment on `current_host` has superseded the pending move of `record`.
+void RemovePendingAttachment(OperatorClient& client, const store::VmRecord& record,
+                             HostId current_host);
+
 // Does the remaining steps of the pending move of `record`, whose destination has `token`, for a
 // command that wants the VM on `next_host`. Its first command may have died, or may still run.
 absl::Status FinishPendingMove(OperatorClient& client, VmRecorder& recorder,

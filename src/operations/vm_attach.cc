@@ -81,7 +81,8 @@ class Attach {
     return absl::OkStatus();
   }
 
-  // Returns the attachment of the record's pending move, if its host has that.
+  // Returns the attachment of the record's pending move, if its host has that and this command
+  // has to finish the move.
   std::optional<tunnel::AttachmentToken> FetchPendingAttachment() {
     if (!record_.HasPendingMove()) return std::nullopt;
     const auto vms = FetchHostVms(client_, record_.pending_host);
@@ -90,7 +91,9 @@ class Attach {
     const bool is_installed = vm.ok() && IsPendingMove(record_, vm->config.attachment) &&
                               !vm->IsSuperseded(nullptr) && keys.ok() &&
                               CheckSignature(*keys, vm->config.attachment).ok();
-    return is_installed ? std::optional(vm->config.attachment) : std::nullopt;
+    const bool must_finish = is_installed && (record_.pending_host == added_.host ||
+                                              HasMoveTakenEffect(client_, record_, *vm));
+    return must_finish ? std::optional(vm->config.attachment) : std::nullopt;
   }
 
   absl::Status Install(const config::VmConfig& vm,
@@ -186,6 +189,7 @@ class Attach {
     const absl::Status transfer_status = transfer ? transfer->Finish(recorder_) : absl::OkStatus();
     RETURN_IF_ERROR(
         CommitReplacement(client_, recorder_, token, ToAttachment(record_), changes_host));
+    RemovePendingAttachment(client_, record_, token.host);
     RETURN_IF_ERROR(UpdateSigningKey(client_, recorder_, {token, vm_.device}));
     RETURN_IF_ERROR(transfer_status);
     return recorder_.GetError();

@@ -49,11 +49,13 @@ store::VmTable VmRecorder::ReadTable() {
 wire::Attachment VmRecorder::RecordPendingMove(const wire::Attachment& next) {
   wire::Attachment result = next;
   UpdateRecord(next.vm, [&](const store::VmRecord* current) -> std::optional<store::VmRecord> {
+    const bool is_own_write = current != nullptr && IsPendingMove(*current, result);
     result = next;
     if (current == nullptr || current->is_detached || current->move_counter >= next.move_counter) {
       return std::nullopt;
     }
     store::VmRecord record = *current;
+    if (!is_own_write) before_pending_move_ = record;
     // Concurrent moves to one host share their attachment.
     const bool changes_host = record.HasPendingMove() && record.pending_host != next.host;
     result.move_counter =
@@ -70,8 +72,10 @@ void VmRecorder::CancelPendingMove(const wire::Attachment& next) {
   UpdateRecord(next.vm, [&](const store::VmRecord* current) -> std::optional<store::VmRecord> {
     if (current == nullptr || !IsPendingMove(*current, next)) return std::nullopt;
     store::VmRecord record = *current;
-    record.pending_host = {};
-    record.pending_move_counter = 0;
+    // The host of an earlier pending move may still have its attachment.
+    const bool has_earlier_move = before_pending_move_.pending_move_counter > record.move_counter;
+    record.pending_host = has_earlier_move ? before_pending_move_.pending_host : HostId{};
+    record.pending_move_counter = has_earlier_move ? before_pending_move_.pending_move_counter : 0;
     return record;
   });
 }

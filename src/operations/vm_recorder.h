@@ -61,6 +61,7 @@ class VmRecorder {
   OperatorClient& client_;
   const Duration timeout_;
   absl::Status error_;
+  store::VmRecord before_pending_move_;  // The record that RecordPendingMove() has replaced.
 };
 
 }  // namespace shardnat::operations

@@ -32,8 +32,7 @@ def interrupt_move(cluster):
 
 def test_put_back_gives_egress_on_the_old_host(cluster, traffic):
     api = Api(cluster)
-    [vm] = [row for row in list_vms(cluster) if row["id"] == 1000]
-    body = IDENTITY | {key: vm[key] for key in ("host", "device", "network_namespace")}
+    body = get_put_body(cluster)
     cluster.partition_nodes(["host-1"], ["router-0", "router-1"])  # host-0 keeps "accepted".
     interrupt_move(cluster)
     assert api.send_request("PUT", "/v1/vms/1000", body)[0] == 200
@@ -71,3 +70,59 @@ def test_next_command_copies_the_flow_entries(cluster, repetition):
         cluster.run(*(MOVE if repetition == "move" else ["vm", "refresh"]))
     assert get_vm_states(cluster, 1000) == {"host-1": "accepted"}
     wait_until(lambda: not cluster.run_json("session", "list")["sessions"], "the session ends", 20)
+
+
+def get_put_body(cluster):
+    [vm] = [row for row in list_vms(cluster) if row["id"] == 1000]
+    return IDENTITY | {key: vm[key] for key in ("host", "device", "network_namespace")}
+
+
+def interrupt_unaccepted_move(cluster):
+    cluster.partition_nodes(["host-1"], ["router-0", "router-1", "shard-0", "shard-1"])
+    interrupt_move(cluster)
+    assert get_vm_states(cluster, 1000) == {"host-0": "accepted", "host-1": "pending"}
+
+
+@pytest.mark.parametrize("command", ["attach", "move", "put"])
+def test_unaccepted_move_is_superseded(cluster, traffic, command):
+    api = Api(cluster)
+    body = get_put_body(cluster)
+    flows = traffic.open_flows(6, vms=["vm-1-0"])
+    interrupt_unaccepted_move(cluster)
+    cluster.crash_node("host-1")  # Ends its import, as the timeout of 30 s does.
+    cluster.start_node("host-1")
+    if command == "put":
+        assert api.send_request("PUT", "/v1/vms/1000", body)[0] == 200
+    elif command == "move":
+        cluster.run("vm", "move", 1000, "--host=host-0")
+    else:
+        cluster.run("vm", "attach", 1000,
+                    *(f"--{key.replace('_', '-')}={value}" for key, value in body.items()))
+    assert get_vm_states(cluster, 1000) == {"host-0": "accepted"}
+    traffic.audit_flows(flows)
+
+
+def test_refused_put_leaves_the_vm_on_the_source(start_cluster):
+    cluster = start_cluster(shards=2, hosts=3)
+    api = Api(cluster)
+    body = get_put_body(cluster)
+    interrupt_unaccepted_move(cluster)
+    refused_body = IDENTITY | {"host": "host-2", "tap": "missing"}
+    status, response = api.send_request("PUT", "/v1/vms/1000", refused_body)
+    assert status == 400 and "stays on host-0" in str(response)
+    assert get_vm_states(cluster, 1000) == {"host-0": "accepted", "host-1": "pending"}
+    assert api.send_request("PUT", "/v1/vms/1000", body)[0] == 200  # The move is still recorded.
+    assert get_vm_states(cluster, 1000) == {"host-0": "accepted"}
+
+
+def test_report_of_lost_flow_entries_names_the_final_host(cluster):
+    api = Api(cluster)
+    body = get_put_body(cluster)
+    interrupt_move(cluster)
+    cluster.crash_node("host-1")  # Ends its import.
+    cluster.start_node("host-1")
+    wait_until(lambda: get_vm_states(cluster, 1000).get("host-1") == "accepted",
+               "the move takes effect")
+    status, response = api.send_request("PUT", "/v1/vms/1000", body)
+    assert status == 500 and "VM 1000 is on host-0, but" in str(response)
+    assert get_vm_states(cluster, 1000) == {"host-0": "accepted"}
