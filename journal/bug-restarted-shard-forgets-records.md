@@ -27,7 +27,7 @@ A process that has resumed without etcd learns of such a conflict later. It mark
 A shard that started after the reopening wrote a lost map back with its releases, which reset 16 to 37 of 200 new connections. It also revived a token and
 an allow rule that were removed after its stop, and that the operator could not remove again, because the backup had neither. A seed from before a slice's reset now loses entirely:
 
-- If the slice has been reopened, and the seed would repair anything. The tables go too.
+- If the slice has been reopened, and the seed would repair the map, a token or a rule. The tables go too. At first any repair counted, and a model tester lost 200 of 200 connections by reopening three slices before two current shards had started.
 - At once, if the seed shows that its shard had handed over all replicas. Others ran for longer, and no session is at stake.
 
 A reset alone, or a later write to any open slice, is no such proof: one or two rebooted shards that start first would make all current shards discard their tables.
@@ -49,6 +49,7 @@ A copy of 0.7.0 has no reservations, so they are derived from the VM records tha
 **Cost.** The copy is up to twice as large. A start reads the slices and the map once more. Wiping etcd no longer makes a new cluster, unless the pinned tables go too.
 
 **What stays.** If no shard and no API instance survives, a backup has the old tokens and rules. A branch between maps that 0.7.0 wrote shows only in the slice ids.
+One superseded slice makes a shard start without all of its tables, which reset 200 of 200 connections where 0.7.0 lost up to 47. It should drop only that slice, but a record may still name the same incarnation there.
 An outdated shard that starts before the reopening can still revive a grant (`SeedTest.RevivesNoRevokedTokenBeforeTheReopening`).
 
 **Tests.** `test_saved_records.py`, `SeedTest`, `ShardSaverTest`, `RestartAndStoreLossTest`.

@@ -89,11 +89,16 @@ ClusterStatePointer ClusterStateBuilder::ApplyChanges(Revision revision,
   MergeEntries(entries);
   if (const ClusterStatePointer seed = std::exchange(seed_, nullptr)) {
     state_.seed_status = CheckSeed(state_, *seed);
-    // The store has lost a record of the seed, and the cluster has admitted flows without it.
+    // The cluster has admitted flows without the seed's map, or may have lost a revocation.
     if (state_.seed_status.ok() && WasReopenedAfterSeed(state_, *seed)) {
       ClusterStateBuilder merged = *this;
       merged.MergeSeed(*seed);
-      if (merged.repairs_ != repairs_) {
+      const auto is_unsafe = [this](const auto& repair) {
+        const std::string& key = repair.first;
+        return !repairs_.contains(key) && (key == kMapKey || key.starts_with(kTokenKeyPrefix) ||
+                                           key.starts_with(kRuleKeyPrefix));
+      };
+      if (std::ranges::any_of(merged.repairs_, is_unsafe)) {
         state_.seed_status =
             absl::FailedPreconditionError("slices have been reopened since etcd lost records");
       }

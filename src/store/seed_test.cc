@@ -95,6 +95,17 @@ TEST_F(SeedTest, IsValidAfterAReopeningIfTheStoreHasLostNothing) {
   EXPECT_EQ(StartProcess(original_.state())->seed_status, absl::OkStatus());
 }
 
+TEST_F(SeedTest, IsValidAfterAReopeningIfTheStoreHasLostNoMapAndNoGrant) {
+  Transaction transaction;
+  AddCompareAndSwap(transaction, TenantRecord{.id = TenantId{7}, .generation = 1}, 0);
+  original_.Apply(transaction);
+  ResetRestoredSlice();
+  ReopenRestoredSlice();
+
+  EXPECT_EQ(StartProcess(original_.state())->seed_status, absl::OkStatus());
+  EXPECT_NE(restored_.state().tenants.Find(TenantId{7}), nullptr);
+}
+
 // Two rebooted shards reset their slices if they start before the others.
 TEST_F(SeedTest, RepairsTheStoreAfterAReset) {
   original_.Apply(PlanDrain(ReadState(original_, 1000), ShardId{2}));
