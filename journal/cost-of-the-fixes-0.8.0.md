@@ -1,0 +1,19 @@
+# What the first fixes of 0.8.0 cost
+
+`scripts/bench host --case cpu` and `scripts/bench workers --case one_worker`, in three alternating runs of 47c36822 (0.7.0) and deac1adf, on a 32-vCPU AMD EPYC VM.
+**The VM was short of CPUs:** in each run of two minutes its vCPUs waited 149 to 708 s for the hypervisor, and longer in the runs of 0.7.0.
+
+| | 0.7.0 | With the fixes |
+|---|---|---|
+| vCPUs' wait, s | 708, 625, 386 | 275, 385, 149 |
+| A host's CPU time for a packet at 50,000/s, us | 6.83, 6.98, 7.07 | 7.85, 6.81, 6.97 |
+| The VXLAN peer in the same runs | 6.72, 6.80, 6.73 | 6.38, 5.81, 6.34 |
+| The same at 200,000/s | 2.40, 2.49, 2.67 | 2.46, 2.36, 2.65 |
+| The peer | 2.23, 2.20, 2.05 | 1.82, 1.89, 2.02 |
+| One worker's connections/s | 8,053, 6,433, 34,685 | 29,750, 20,698, 51,039 |
+
+**The host.** Its own times overlap. But the peer, which has not changed, was faster in the runs with the fixes, so the median ratio to it rose from 1.03 to 1.17, and from 1.13 to 1.31 at the higher rate.
+A cost of about 15% is thus possible, and these runs neither show nor exclude it. The candidates are three array lookups for a delivery, the test for a UDP packet's offloads, and the agent's checks of its devices.
+
+**The worker.** These runs say nothing. The generator offered 10% to 86% of its load, slices changed roles in four of the six, and the rates follow the vCPUs' wait. A quiet machine gave 0.7.0 84,000.
+The cost of 26 more bytes of replication for each session's end is still unknown.
