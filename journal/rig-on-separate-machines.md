@@ -10,6 +10,10 @@ One machine carries an eighth of the brief's load, on one kernel and one clock. 
 4. Where does the time go at the brief's full rate, beside the hardware's limit? That rate needs about 100 machines. 8 shards at the same rate for each come first, on 14: they test the sizing and give the baseline for CPU.
 5. Do [the rules against the collapse](saturated-network.md#the-collapse-at-full-size) end it, and are the three RSTs gone? 8 shards on 13 machines did not collapse, and the simulator has no model of these machines' stalls, so this takes the full size again.
 6. That run stayed congested, with 3.4M probes a second from hosts. Does it recover once [those are bounded](limits-of-scale.md#hosts-probes-in-a-congestion)? The probes grow as hosts times routers, so no smaller cluster shows it.
+7. What is the margin above the peak, and what saturates first? Twice the peak needs about 50 busy cores for the generators and routers alone. 8 shards on 24 machines take each step, and lose a failure domain at it.
+8. If the survivors' links cannot carry the load, does the gateway only refuse new flows, and is it normal 5 s after the excess ends? One machine has no link whose queue control traffic shares with packets. The same 24 machines answer it.
+9. Do flow tags, the long lease and the fixes since 0.6.0 hold at full size, and what causes each failed bound there? That code has never run with 64 shards, and the earlier faults of scale showed with no fewer.
+10. With the snapshot off the admission path, does admission resume within 0.64 s and traffic within 140 ms at full size? 8 shards show the new code's faults first, and the full size then runs once more with the same settings.
 
 ## The rig
 
