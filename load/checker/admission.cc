@@ -6,8 +6,10 @@
 
 #include "load/checker/eligibility.h"
 #include "load/checker/fault_scope.h"
+#include "load/checker/loss_causes.h"
 #include "load/checker/predicates.h"
 #include "load/checker/quantiles.h"
+#include "load/checker/slice_admission.h"
 
 namespace shardnat::load {
 namespace {
@@ -53,14 +55,26 @@ double ToDelayMs(uint32_t delay_us) {
                                     : ToMilliseconds(Micros(delay_us));
 }
 
-void CountUnexcusedFailures(const ObservedRun& run, const std::vector<FlowIndex>& failed_flows,
-                            Verdict& verdict) {
+// The cause of a failed connect is that of its last lost packet.
+void CountUnexcusedFailures(const ObservedRun& run, const LossCauses& causes,
+                            const std::vector<FlowIndex>& failed_flows, Verdict& verdict) {
+  const RunRecord& record = run.GetRecord();
+  absl::flat_hash_map<FlowIndex, Micros> loss_times;
+  for (const FlowIndex index : failed_flows) loss_times[index] = record.flows[index].start;
+  for (const LostPacket& packet : record.lost_packets) {
+    if (const auto entry = loss_times.find(packet.flow); entry != loss_times.end())
+      entry->second = std::max(entry->second, packet.time);
+  }
   const FaultScope fault_scope(run, failed_flows);
   for (const FlowIndex index : failed_flows) {
-    const FlowRecord& flow = run.GetRecord().flows[index];
-    if (fault_scope.ExplainsFailure(flow)) continue;
-    verdict.CountViolation(Metric::kUnexcusedConnectFailureCount,
-                           [&] { return run.DescribeFlow(flow); });
+    const FlowRecord& flow = record.flows[index];
+    const Micros time = loss_times[index];
+    const auto describe = [&] { return run.DescribeFlow(flow); };
+    if (fault_scope.ExplainsFailure(flow)) {
+      verdict.CountCause("excused_connect_failure_count", causes.FindCause(flow, time), describe);
+    } else {
+      causes.CountViolation(Metric::kUnexcusedConnectFailureCount, flow, time, verdict, describe);
+    }
   }
 }
 
@@ -103,25 +117,27 @@ Micros GetAdmissionRecovery(const ObservedRun& run, const Fault& fault,
   return recovery_time - origin;
 }
 
-void MeasurePacketLoss(const ObservedRun& run, Verdict& verdict) {
+void MeasurePacketLoss(const ObservedRun& run, const LossCauses& causes, Verdict& verdict) {
   const RunRecord& record = run.GetRecord();
   for (const LostPacket& packet : record.lost_packets) {
     verdict.GetTimelinePoint(packet.time).unadmitted_packet_count +=
         packet.time < record.flows[packet.flow].admit;
     const bool is_stranded = run.IsStranded(packet);
-    verdict.metrics[Metric::kStrandedPacketCount] += is_stranded;
-    if (is_stranded || !packet.was_live) continue;
+    if (!is_stranded && !packet.was_live) continue;
+    const FlowRecord& flow = record.flows[packet.flow];
     const auto describe = [&] {
-      const FlowRecord& flow = record.flows[packet.flow];
       return fmt::format("{} packet {} at {:.3f} s (on shard-{}): {}",
                          packet.sender == Side::kVm ? "outbound" : "inbound", packet.ordinal,
                          ToSeconds(packet.time), run.GetOwner(flow, packet.time),
                          run.DescribeFlow(flow));
     };
+    const auto count_loss = [&](Metric metric) {
+      causes.CountViolation(metric, flow, packet.time, verdict, describe);
+    };
+    count_loss(is_stranded ? Metric::kStrandedPacketCount : Metric::kLostPacketCount);
+    if (is_stranded) continue;
     ++verdict.GetTimelinePoint(packet.time).lost_packet_count;
-    verdict.CountViolation(Metric::kLostPacketCount, describe);
-    if (run.IsSteady(packet.time))
-      verdict.CountViolation(Metric::kSteadyPacketLossFraction, describe);
+    if (run.IsSteady(packet.time)) count_loss(Metric::kSteadyPacketLossFraction);
   }
   double sent_count = 0;
   for (size_t index = 0; index < record.buckets.size(); ++index) {
@@ -132,8 +148,8 @@ void MeasurePacketLoss(const ObservedRun& run, Verdict& verdict) {
   verdict.metrics[Metric::kSteadyPacketLossFraction] /= std::max(sent_count, 1.0);
 }
 
-void MeasureFirstPackets(const ObservedRun& run, const std::vector<bool>& is_eligible,
-                         Verdict& verdict) {
+void MeasureFirstPackets(const ObservedRun& run, const LossCauses& causes,
+                         const std::vector<bool>& is_eligible, Verdict& verdict) {
   std::vector<uint32_t> steady_delays;
   std::vector<std::vector<uint32_t>> delays_by_second(verdict.timeline.size());
   FlowIndex index = 0;
@@ -146,12 +162,15 @@ void MeasureFirstPackets(const ObservedRun& run, const std::vector<bool>& is_eli
       verdict.RaiseMaximum(Metric::kFirstPacketWaitMs, ToMilliseconds(flow.admit - flow.start),
                            [&] { return run.DescribeFlow(flow); });
     }
+    const auto describe = [&] { return run.DescribeFlow(flow); };
+    if (flow.has_lost_first_packet)
+      verdict.CountCause("lost_first_packet_count", causes.FindCause(flow, flow.start), describe);
     const bool is_stranded = flow.has_lost_first_packet && run.IsInFlightAtFault(flow, flow.start);
     if (!run.IsSteady(flow.start) || is_stranded) continue;
     steady_delays.push_back(GetFirstPacketDelayUs(flow));
     if (flow.has_lost_first_packet) {
-      verdict.CountViolation(Metric::kSteadyFirstPacketLossFraction,
-                             [&] { return run.DescribeFlow(flow); });
+      causes.CountViolation(Metric::kSteadyFirstPacketLossFraction, flow, flow.start, verdict,
+                            describe);
     }
   }
   std::vector<QuantileQuery> queries;
@@ -193,16 +212,18 @@ void CheckAdmission(const ObservedRun& run, Verdict& verdict) {
   }
   run.GetParts().SumRows(seconds);
   run.GetParts().SumRows(buckets);
-  CountUnexcusedFailures(run, failed_flows, verdict);
+  const LossCauses causes(run);
+  CountUnexcusedFailures(run, causes, failed_flows, verdict);
   MeasureConnectSuccess(run, seconds, verdict);
   for (const Fault& fault : run.GetFaults()) {
     EventOutcome& outcome = verdict.events[fault.event_index];
+    outcome.slices = MeasureSliceAdmission(run, fault, is_eligible);
     outcome.admission_recovery_s = ToSeconds(GetAdmissionRecovery(run, fault, buckets));
     verdict.RaiseMaximum(Metric::kAdmissionRecoveryS, *outcome.admission_recovery_s,
                          [&] { return outcome.description; });
   }
-  MeasurePacketLoss(run, verdict);
-  MeasureFirstPackets(run, is_eligible, verdict);
+  MeasurePacketLoss(run, causes, verdict);
+  MeasureFirstPackets(run, causes, is_eligible, verdict);
 }
 
 }  // namespace shardnat::load

@@ -29,6 +29,16 @@ inline Verdict CheckWholeAndInParts(const Workload& workload, const RunRecord& r
       EXPECT_FLOAT_EQ(verdict.metrics.at(metric), value) << GetName(metric);
     for (size_t second = 0; second < whole.timeline.size(); ++second)
       EXPECT_EQ(verdict.timeline[second], whole.timeline[second]) << second;
+    for (size_t index = 0; index < whole.events.size(); ++index)
+      EXPECT_EQ(verdict.events[index].slices, whole.events[index].slices) << index;
+    EXPECT_EQ(verdict.causes.size(), whole.causes.size());
+    for (const auto& [failure, causes] : whole.causes) {
+      for (const auto& [name, expected] : causes) {
+        const CauseCounts& counts = verdict.causes.at(failure).at(name);
+        EXPECT_EQ(counts.by_slice, expected.by_slice) << failure << " " << name;
+        EXPECT_EQ(counts.by_second, expected.by_second) << failure << " " << name;
+      }
+    }
   });
   return whole;
 }

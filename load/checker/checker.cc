@@ -10,7 +10,7 @@
 namespace shardnat::load {
 namespace {
 
-constexpr size_t kMaxTracedExampleCount = 20'000;
+constexpr size_t kMaxTracedExampleCount = 2'000;
 
 Micros GetRestartTime(const ObservedRun& run, const EventRecord& crash) {
   for (const size_t index : run.FindEvents(Action::kRestart)) {

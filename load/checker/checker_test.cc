@@ -27,6 +27,8 @@ class CheckerTest : public testing::Test {
     record_.topology = {.shards = {0, 1}, .router_count = 1, .public_address_count = 2};
     for (const int shard : {0, 1, 2})
       record_.routes.push_back({0s, {GetShardAddress(shard)}, shard});
+    // Bucket N has its home on shard N.
+    record_.placements = {{{}, {GetShardAddress(0), GetShardAddress(1), GetShardAddress(2)}}};
   }
 
   // Adds an established TCP flow with its own inside and public port.
@@ -384,8 +386,8 @@ class FailedConnectTest : public CheckerTest {
  protected:
   FailedConnectTest() {
     record_.topology.shards = {0, 1, 2};
-    AddFlow(6s, 7s, 1);
-    AddRefusedFlow(12s);
+    AddFlow(6s, 7s, 1).bucket = 1;
+    AddRefusedFlow(12s).bucket = 1;
   }
 
   bool IsExcused() const { return GetMetric(kUnexcusedConnectFailureCount) == 0; }
@@ -429,28 +431,128 @@ TEST_F(FailedConnectTest, CutExcusesAFlowThatItsHomeMayHaveReferredBeforeItKnewO
   EXPECT_FALSE(IsExcused());
 }
 
-TEST_F(FailedConnectTest, HomeMayBeASliceOnWhichTheTenantHasItsShare) {
-  AddEvent(Action::kPartition, {10s, 20s}, kShard0, kAllShards);
-  for (int index = 0; index < 57'343; ++index) AddFlow(8s, 40s, 0).vm = 1;
+TEST_F(FailedConnectTest, ShortageOfPortsOnAnotherSliceThanTheHomeExcusesNothing) {
+  AddEvent(Action::kPartition, {11500ms, 20s}, kShard0, kAllShards);
+  for (int index = 0; index < 57'344; ++index) AddFlow(8s, 40s, 0).vm = 1;
   EXPECT_FALSE(IsExcused());
-  AddFlow(8s, 40s, 0).vm = 1;
+  record_.flows[1].bucket = 0;  // The failed flow's.
   EXPECT_TRUE(IsExcused());
-  record_.events.back().target.indexes = {2};
+}
+
+TEST_F(FailedConnectTest, HomeIsKnownWithoutAnotherFlowOfTheAddressPair) {
+  AddEvent(Action::kCrash, {10s, 20s}, kShard0);
+  record_.flows.front().vm = 1;
   EXPECT_FALSE(IsExcused());
-  record_.events.back().target.indexes = {0};
-  record_.flows[1].tenant = 1;  // The failed flow's.
+  record_.flows.back().bucket = 0;
+  EXPECT_TRUE(IsExcused());
+}
+
+TEST_F(FailedConnectTest, FormerHomeExcusesOnlyWhileAHostMayHaveItsMap) {
+  AddEvent(Action::kCrash, {10s, 20s}, kShard0);
+  workload_.topology.map_propagation = 2s;
+  record_.placements.push_back(record_.placements.front());
+  record_.placements.front().homes[1] = GetShardAddress(0);
+  record_.placements.back().creation = {8s, 9s + 1us};
+  EXPECT_TRUE(IsExcused());
+  record_.placements.back().creation = {8s, 9s};
+  EXPECT_FALSE(IsExcused());
+  AddEvent(Action::kDelayMap, {7s, 13s}, {Role::kHost, {0}, true});
+  EXPECT_TRUE(IsExcused());
+}
+
+TEST_F(FailedConnectTest, DedicatedGroupOfTheTenantExcuses) {
+  AddEvent(Action::kCrash, {10s, 20s}, kShard0);
+  AddEvent(Action::kAllocateAddresses, {1s, 31s}).duration = 30s;
+  const Ipv4Prefix pool = GetDedicatedPool(workload_).value();
+  record_.routes.push_back({0s, pool, 0});
+  FlowRecord& dedicated_flow = AddFlow(6s, 7s);
+  dedicated_flow.vm = 1;
+  dedicated_flow.public_address = GetDedicatedAddress(pool, 0);
+  EXPECT_TRUE(IsExcused());
+  dedicated_flow.tenant = 1;
   EXPECT_FALSE(IsExcused());
 }
 
-TEST_F(FailedConnectTest, SliceIsUnknownWithoutAFlowOfThePairUnderTheSameMap) {
+TEST_F(FailedConnectTest, CauseIsTheFirstConditionThatHeldOnTheHome) {
+  const auto get_cause = [&] {
+    const CauseTable causes = CheckWholeAndInParts(workload_, record_, Tier::kTarget).causes;
+    return causes.at("lost_first_packet_count").begin()->first;
+  };
+  EXPECT_EQ(get_cause(), "unknown");
+  AddEvent(Action::kPause, {11s, 13s}, {Role::kRouter, {0}, true});
+  EXPECT_EQ(get_cause(), "other_fault");
+  record_.shard_samples = {{11'900ms, 1}, {12'100ms, 1, 0, 1, 0, ShortName("overload")}};
+  EXPECT_EQ(get_cause(), "refused_overload");
+  record_.slice_samples = {{0s, GetShardAddress(1), 1, 2, ShortName("protected")}};
+  record_.shard_samples.insert(record_.shard_samples.end(), {{11'900ms, 2}, {12'300ms, 2}});
+  EXPECT_EQ(get_cause(), "buddy_silent");
+  record_.shard_samples[1].time = 12'300ms;
+  EXPECT_EQ(get_cause(), "owner_silent");
+  record_.routes.push_back({12'050ms, {GetShardAddress(1)}, 0});
+  EXPECT_EQ(get_cause(), "owner_change");
+  record_.slice_samples.push_back(
+      {12'100ms, GetShardAddress(1), 0, kNoShard, ShortName("no_buddy")});
+  EXPECT_EQ(get_cause(), "slice_no_buddy");
+  AddEvent(Action::kCrash, {11s, 20s}, {Role::kShard, {2}, true});
+  EXPECT_EQ(get_cause(), "buddy_fault");
+  record_.events.back().target.indexes = {1};
+  EXPECT_EQ(get_cause(), "owner_fault");
+  AddEvent(Action::kPartition, {10s, 20s}, {Role::kHost, {0}, true}, {Role::kRouter, {0}});
+  EXPECT_EQ(get_cause(), "host_fault");
+}
+
+TEST_F(FailedConnectTest, AllFailuresAreCountedBySliceAndByTheSecondOfTheirLastLoss) {
+  for (uint32_t vm = 0; vm < 20; ++vm) {
+    FlowRecord& flow = AddRefusedFlow(12s);
+    flow.vm = vm;
+    flow.bucket = 2;
+    record_.lost_packets.push_back({19s, record_.lost_packets.back().flow, 2});
+  }
+  const CauseCounts counts = CheckWholeAndInParts(workload_, record_, Tier::kTarget)
+                                 .causes.at("unexcused_connect_failure_count")
+                                 .at("unknown");
+  EXPECT_EQ(counts.total, (TimedCount{21, {12s, 19s}}));
+  EXPECT_EQ(counts.by_slice.at(GetShardAddress(2)), (TimedCount{20, {19s, 19s}}));
+  EXPECT_EQ(counts.by_second, (std::map<int64_t, uint64_t>{{12, 1}, {19, 20}}));
+  EXPECT_THAT(counts.example, HasSubstr("home 198.18.0."));
+}
+
+TEST_F(CheckerTest, LossOnMostSlicesAtOnceIsWidespread) {
+  for (const uint8_t shard : {0, 1}) AddFlow(10s, 30s, shard);
+  record_.lost_packets = {{20s, 0, 3, Side::kServer, true},
+                          {20s, 1, 3, Side::kServer, true},
+                          {21s, 1, 4, Side::kServer, true}};
+  const auto causes =
+      CheckWholeAndInParts(workload_, record_, Tier::kTarget).causes.at("lost_packet_count");
+  EXPECT_EQ(causes.at("widespread_loss").total.count, 2);
+  EXPECT_EQ(causes.at("unknown").total.count, 1);
+}
+
+TEST_F(CheckerTest, FirstPacketOfAnUnadmittedFlowIsStrandedOnlyOnItsHome) {
+  AddEvent(Action::kCrash, {20s, 20s}, kShard0);
+  AddRefusedFlow(20s);
+  AddRefusedFlow(20s).bucket = 1;
+  EXPECT_EQ(GetMetric(kStrandedPacketCount), 1);
+}
+
+TEST_F(CheckerTest, AdmissionAfterAFaultIsMeasuredForEachSlice) {
   AddEvent(Action::kCrash, {10s, 20s}, kShard0);
-  record_.flows.front().vm = 1;
-  EXPECT_TRUE(IsExcused());
-  record_.flows.front().vm = 0;
-  AddEvent(Action::kDrain, {8s, 8s}, {Role::kShard, {1}, true});
-  EXPECT_TRUE(IsExcused());
-  AddFlow(30s, 31s, 2);
-  EXPECT_FALSE(IsExcused());
+  record_.slice_samples = {{0s, GetShardAddress(1), 1, 0, ShortName("protected")}};
+  const std::array<Micros, 3> resume_times = {10'300ms, 10'200ms, 10s};
+  for (Micros start = 10s; start < 18s; start += 10ms) {
+    for (const uint8_t shard : {0, 1, 2}) {
+      FlowRecord& flow = AddFlow(std::max(start, resume_times[shard]), 30s, shard);
+      flow.start = start;
+      flow.bucket = shard;
+      flow.has_lost_first_packet = shard == 0 && start < 10'050ms;
+    }
+  }
+  EXPECT_THAT(
+      CheckWholeAndInParts(workload_, record_, Tier::kTarget).events.front().slices,
+      testing::ElementsAre(
+          SliceAdmission{GetShardAddress(0), SliceImpact::kOwner, 800, 5, 250ms, 300ms, 300ms},
+          SliceAdmission{GetShardAddress(1), SliceImpact::kBuddy, 800, 0, 200ms, 200ms, 200ms},
+          SliceAdmission{GetShardAddress(2), SliceImpact::kNone, 800, 0, 0ms, 0ms, 0ms}));
 }
 
 TEST_F(FailedConnectTest, CutOfAHostExcusesOnlyThatHostAndRouterFaultAll) {

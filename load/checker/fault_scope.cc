@@ -4,13 +4,12 @@
 #include <map>
 
 #include "load/checker/occupancy.h"
+#include "load/workload/dedicated_addresses.h"
 
 namespace shardnat::load {
 namespace {
 
 constexpr Micros kLastSynDelay = 7s;
-// From an operator's command until every shard has the new placement map.
-constexpr Micros kMapMargin = 1s;
 constexpr int kReplicaCount = 2;
 // A slice trusts another one's report of its buddy and free ports for this long.
 constexpr Micros kPortReportLifetime = 600ms;
@@ -72,25 +71,20 @@ std::multimap<uint32_t, Ipv4Prefix> FindShortages(const ObservedRun& run, Interv
 FaultScope::FaultScope(const ObservedRun& run, std::span<const FlowIndex> failed_flows)
     : run_(run) {
   const RunRecord& record = run.GetRecord();
-  const Micros propagation = run.GetWorkload().topology.map_propagation + kMapMargin;
-  for (const Action action : {Action::kAddShard, Action::kDrain}) {
-    for (const size_t index : run.FindEvents(action)) {
-      const Interval interval = record.events[index].interval;
-      placement_changes_.push_back(
-          {interval.begin - run.GetClockError(), interval.end + propagation});
-    }
-  }
   for (const FlowIndex index : failed_flows) {
     pairs_.try_emplace({record.flows[index].vm, record.flows[index].server_address});
   }
+  const std::optional<Ipv4Prefix> pool = GetDedicatedPool(run.GetWorkload());
+  std::set<std::array<uint32_t, 2>> dedicated_addresses;  // Each follows its tenant.
   for (const FlowRecord& flow : record.flows) {
+    if (!flow.IsAdmitted()) continue;
+    if (pool && pool->Contains(flow.public_address))
+      dedicated_addresses.insert({flow.tenant, flow.public_address.value});
     const auto pair = pairs_.find({flow.vm, flow.server_address});
-    if (pair == pairs_.end() || !flow.IsAdmitted()) continue;
-    pair->second.public_addresses.insert(flow.public_address);
-    if (const std::optional<int> map_index = FindMapIndex({flow.start, flow.admit + 1us})) {
-      pair->second.map_indexes.insert(*map_index);
-    }
+    if (pair != pairs_.end()) pair->second.insert(flow.public_address);
   }
+  for (const auto& [tenant, address] : run.GetParts().UniteSets(dedicated_addresses))
+    dedicated_addresses_[tenant].insert(Ipv4Address{address});
   for (const Fault& fault : run.GetFaults()) {
     const Interval interval{GetReferralInterval(fault).begin, fault.window.end};
     std::set<uint32_t> tenants;
@@ -116,40 +110,29 @@ bool FaultScope::ExplainsFailure(const FlowRecord& flow) const {
   });
 }
 
-std::optional<int> FaultScope::FindMapIndex(Interval interval) const {
-  int change_count = 0;
-  for (const Interval change : placement_changes_) {
-    if (change.Overlaps(interval)) return std::nullopt;
-    change_count += change.end <= interval.begin;
-  }
-  return change_count;
-}
-
 bool FaultScope::MayAffectSlice(const Fault& fault, const FlowRecord& flow,
                                 Interval transmissions) const {
-  const PairHistory& pair = pairs_.at({flow.vm, flow.server_address});
-  const std::optional<int> map_index = FindMapIndex(transmissions);
-  if (!map_index || !pair.map_indexes.contains(*map_index)) return true;
-  // A slice that is short of ports may have referred all of the pair's admitted flows.
-  std::set<Ipv4Address> addresses = pair.public_addresses;
-  const auto [begin, end] = shortages_.at(fault.event_index).equal_range(flow.tenant);
-  for (auto shortage = begin; shortage != end; ++shortage) addresses.insert(shortage->second.base);
-  for (const Ipv4Address address : addresses) {
-    for (const int owner : run_.GetRoutes().GetOwners(address, fault.interval)) {
-      const auto contains_owner = [owner](const NodeSet& nodes) {
-        return nodes.Contains(Role::kShard, owner);
-      };
-      if (std::ranges::any_of(fault.affected_nodes, contains_owner)) return true;
-    }
-  }
-  return false;
+  std::set<Ipv4Address> addresses = pairs_.at({flow.vm, flow.server_address});
+  for (const Ipv4Address home : run_.GetSlices().GetHomes(flow, transmissions))
+    addresses.insert(home);
+  if (const auto entry = dedicated_addresses_.find(flow.tenant);
+      entry != dedicated_addresses_.end())
+    addresses.insert(entry->second.begin(), entry->second.end());
+  return std::ranges::any_of(addresses, [&](Ipv4Address address) {
+    return std::ranges::any_of(run_.GetRoutes().GetOwners(address, fault.interval),
+                               [&](int owner) { return fault.Names(Role::kShard, owner); });
+  });
 }
 
 bool FaultScope::MayBeReferredToFault(const Fault& fault, const FlowRecord& flow) const {
   // A referral ends only when its target revokes it, so the flow's retries go there too. A target
   // that has stopped has a successor, which admits them.
-  return fault.event->IsOnLinks() && GetReferralInterval(fault).Contains(flow.start) &&
-         shortages_.at(fault.event_index).contains(flow.tenant);
+  if (!fault.event->IsOnLinks() || !GetReferralInterval(fault).Contains(flow.start)) return false;
+  const SliceList homes = run_.GetSlices().GetHomes(flow, {flow.start, flow.start + 1us});
+  const auto [begin, end] = shortages_.at(fault.event_index).equal_range(flow.tenant);
+  return std::any_of(begin, end, [&](const auto& shortage) {
+    return std::ranges::count(homes, shortage.second.base) != 0;
+  });
 }
 
 bool FaultScope::MayLackBuddies(Interval interval) const {

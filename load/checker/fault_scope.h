@@ -1,10 +1,8 @@
 #pragma once
 
 #include <map>
-#include <optional>
 #include <set>
 #include <span>
-#include <vector>
 
 #include "absl/container/flat_hash_map.h"
 #include "load/checker/observed_run.h"
@@ -13,10 +11,9 @@ namespace shardnat::load {
 
 // Decides whether an injected fault can explain a failed connect.
 //
-// No server reveals the slice of a refused flow. But all flows from one VM to one server address
-// have one home slice under one placement map, so the admitted flows of that address pair do.
-// But a home that has no port for a flow refers it to any slice that it does not know to have
-// failed.
+// A new flow depends on its home, on its tenant's dedicated group, and perhaps on a slice that has
+// other flows of its address pair. A home that has no port for it refers it to any slice that it
+// does not know to have failed.
 class FaultScope {
  public:
   // `run` must outlive the object. `failed_flows` are the flows that may be passed to
@@ -26,14 +23,6 @@ class FaultScope {
   bool ExplainsFailure(const FlowRecord& flow) const;
 
  private:
-  // What the admitted flows of one address pair reveal.
-  struct PairHistory {
-    std::set<Ipv4Address> public_addresses;
-    std::set<int> map_indexes;
-  };
-
-  // Returns the number of placement changes before `interval`, or nothing if it overlaps one.
-  std::optional<int> FindMapIndex(Interval interval) const;
   // Whether `fault`, which names shards, may have failed the owner of a slice of `flow`.
   bool MayAffectSlice(const Fault& fault, const FlowRecord& flow, Interval transmissions) const;
   // Whether `flow` may have been referred to a shard of `fault` before its home knew of the fault.
@@ -42,8 +31,9 @@ class FaultScope {
   bool MayLackBuddies(Interval interval) const;
 
   const ObservedRun& run_;
-  std::vector<Interval> placement_changes_;
-  absl::flat_hash_map<std::pair<uint32_t, Ipv4Address>, PairHistory> pairs_;  // By VM and server.
+  // The public addresses of the admitted flows, by VM and server.
+  absl::flat_hash_map<std::pair<uint32_t, Ipv4Address>, std::set<Ipv4Address>> pairs_;
+  absl::flat_hash_map<uint32_t, std::set<Ipv4Address>> dedicated_addresses_;  // By tenant.
   // By a fault's event index, each tenant with the slices that had no port for it at the start.
   absl::flat_hash_map<size_t, std::multimap<uint32_t, Ipv4Prefix>> shortages_;
 };

@@ -7,6 +7,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/flat_hash_set.h"
+#include "load/checker/loss_causes.h"
 #include "load/checker/predicates.h"
 
 namespace shardnat::load {
@@ -69,7 +70,8 @@ absl::flat_hash_set<FlowIndex> FindLateFlowsWithLastingLoss(const RunRecord& rec
   return flows;
 }
 
-void CountBrokenFlows(const ObservedRun& run, const IncidentMap& incidents, Verdict& verdict) {
+void CountBrokenFlows(const ObservedRun& run, const LossCauses& causes,
+                      const IncidentMap& incidents, Verdict& verdict) {
   const RunRecord& record = run.GetRecord();
   absl::flat_hash_map<std::tuple<Endpoint, Ipv4Address, bool>, std::vector<Micros>> error_times;
   for (const ServerError& error : record.server_errors) {
@@ -98,6 +100,13 @@ void CountBrokenFlows(const ObservedRun& run, const IncidentMap& incidents, Verd
     return flow.is_audit_unanswered ? "the audit failed" : "";
   };
   const absl::flat_hash_set<FlowIndex> lossy_flows = FindLateFlowsWithLastingLoss(record);
+  // Each broken flow's description and metric, and the time of its last loss.
+  struct Breakage {
+    std::string symptom;
+    Metric metric;
+    Micros time;
+  };
+  std::map<FlowIndex, Breakage> breakages;
   for (FlowIndex index = 0; index < record.flows.size(); ++index) {
     const FlowRecord& flow = record.flows[index];
     const std::string error = find_error(index, flow);
@@ -105,9 +114,21 @@ void CountBrokenFlows(const ObservedRun& run, const IncidentMap& incidents, Verd
     if (!flow.is_established || cause.empty()) continue;
     const bool is_generators = error.empty() && flow.has_late_timer && !lossy_flows.contains(index);
     const auto describe = [&] { return fmt::format("{}: {}", cause, run.DescribeFlow(flow)); };
-    verdict.CountViolation(
-        is_generators ? Metric::kGeneratorStalledFlowCount : Metric::kBrokenFlowCount, describe);
+    breakages[index] = {
+        std::string(cause),
+        is_generators ? Metric::kGeneratorStalledFlowCount : Metric::kBrokenFlowCount, flow.admit};
     if (!error.empty()) verdict.CountViolation(Metric::kResetFlowCount, describe);
+  }
+  for (const LostPacket& packet : record.lost_packets) {
+    if (const auto entry = breakages.find(packet.flow); entry != breakages.end())
+      entry->second.time = std::max(entry->second.time, packet.time);
+  }
+  for (const auto& entry : breakages) {
+    const FlowRecord& flow = record.flows[entry.first];
+    const Breakage& breakage = entry.second;
+    causes.CountViolation(breakage.metric, flow, breakage.time, verdict, [&] {
+      return fmt::format("{}: {}", breakage.symptom, run.DescribeFlow(flow));
+    });
   }
 }
 
@@ -122,13 +143,17 @@ bool WasTranslatedByCrashedShard(const ObservedRun& run, const Fault& crash,
                      [&](int owner) { return event.target.Contains(Role::kShard, owner); });
 }
 
+struct MappingLoss {
+  std::string evidence;
+  Micros time;
+};
+
 // One lost packet that is followed by a delivered one shows that the mapping still exists.
-// Returns the evidence of a lost mapping, or an empty string.
-std::string FindLostMapping(const ObservedRun& run, const Fault& crash, const FlowRecord& flow,
-                            const FlowIncidents& incidents) {
+std::optional<MappingLoss> FindLostMapping(const ObservedRun& run, const Fault& crash,
+                                           const FlowRecord& flow, const FlowIncidents& incidents) {
   const Micros change_time = incidents.endpoint_change_time;
   if (change_time != kNoTime && change_time >= crash.interval.begin)
-    return "the public endpoint changed";
+    return MappingLoss{"the public endpoint changed", incidents.first_change.time};
   const auto is_unexplained = [&](const LostPacket& loss) {
     return loss.time > crash.interval.begin + kRecoveryDeadline && !run.IsLossy(loss.time);
   };
@@ -137,22 +162,26 @@ std::string FindLostMapping(const ObservedRun& run, const Fault& crash, const Fl
   };
   const std::vector<LostPacket>& losses = incidents.inbound_losses;
   if (const auto loss = std::ranges::find_if(losses, is_final); loss != losses.end())
-    return fmt::format("no reply arrived from {:.3f} s on", ToSeconds(loss->time));
+    return MappingLoss{fmt::format("no reply arrived from {:.3f} s on", ToSeconds(loss->time)),
+                       loss->time};
   const std::optional<Micros> time = FindOutage(losses, is_unexplained);
-  return time ? fmt::format("replies resumed after an outage at {:.3f} s", ToSeconds(*time)) : "";
+  if (!time) return std::nullopt;
+  return MappingLoss{fmt::format("replies resumed after an outage at {:.3f} s", ToSeconds(*time)),
+                     *time};
 }
 
-void CheckCrash(const ObservedRun& run, const Fault& crash, const IncidentMap& incidents,
-                Verdict& verdict) {
+void CheckCrash(const ObservedRun& run, const LossCauses& causes, const Fault& crash,
+                const IncidentMap& incidents, Verdict& verdict) {
   constexpr Micros kReplicationLagWindow = 10ms;
   const RunRecord& record = run.GetRecord();
   for (const auto& [index, flow_incidents] : incidents) {
     const FlowRecord& flow = record.flows[index];
     if (!WasTranslatedByCrashedShard(run, crash, flow)) continue;
-    const std::string evidence = FindLostMapping(run, crash, flow, flow_incidents);
-    if (evidence.empty()) continue;
-    verdict.CountViolation(Metric::kLostMappingCount,
-                           [&] { return fmt::format("{}: {}", evidence, run.DescribeFlow(flow)); });
+    const std::optional<MappingLoss> loss = FindLostMapping(run, crash, flow, flow_incidents);
+    if (!loss) continue;
+    causes.CountViolation(Metric::kLostMappingCount, flow, loss->time, verdict, [&] {
+      return fmt::format("{}: {}", loss->evidence, run.DescribeFlow(flow));
+    });
   }
   // The injection takes some time, so the shard's last admission marks the moment of the crash.
   const EventRecord& event = record.events[crash.event_index];
@@ -202,17 +231,18 @@ void CheckFlowSurvival(const ObservedRun& run, Verdict& verdict) {
                              Metric::kGeneratorStalledFlowCount, Metric::kLostMappingCount,
                              Metric::kLateRecoveryFlowCount, Metric::kApplicationStallMs});
   const IncidentMap incidents = CollectIncidents(record);
-  CountBrokenFlows(run, incidents, verdict);
+  const LossCauses causes(run);
+  CountBrokenFlows(run, causes, incidents, verdict);
   for (const Fault& fault : run.GetFaults()) {
     if (fault.is_crash && record.events[fault.event_index].target.role == Role::kShard) {
-      CheckCrash(run, fault, incidents, verdict);
+      CheckCrash(run, causes, fault, incidents, verdict);
     }
   }
   for (const auto& [index, flow_incidents] : incidents) {
     const FlowRecord& flow = record.flows[index];
     const std::optional<Micros> time = FindLateOutage(run, flow, flow_incidents);
     if (!flow.is_established || !time) continue;
-    verdict.CountViolation(Metric::kLateRecoveryFlowCount, [&] {
+    causes.CountViolation(Metric::kLateRecoveryFlowCount, flow, *time, verdict, [&] {
       return fmt::format("replies lost from {:.3f} s: {}", ToSeconds(*time),
                          run.DescribeFlow(flow));
     });

@@ -70,6 +70,11 @@ Fault CreateFault(size_t index, const WorkloadEvent& event, const EventRecord& r
 
 }  // namespace
 
+bool Fault::Names(Role role, int index) const {
+  return std::ranges::any_of(affected_nodes,
+                             [&](const NodeSet& nodes) { return nodes.Contains(role, index); });
+}
+
 ObservedRun::ObservedRun(const Workload& workload, const RunRecord& record, Tier tier,
                          Micros clock_error, PartGroup& parts)
     : workload_(workload),
@@ -77,7 +82,8 @@ ObservedRun::ObservedRun(const Workload& workload, const RunRecord& record, Tier
       parts_(parts),
       tier_(tier),
       clock_error_(clock_error),
-      routes_(record.routes) {
+      routes_(record.routes),
+      slices_(workload, record) {
   for (size_t index = 0; index < record.events.size(); ++index) {
     const EventRecord& event = record.events[index];
     if (!event.is_skipped && IsFault(workload.events[index], event)) {
@@ -105,11 +111,8 @@ std::map<int, double> ObservedRun::CountLiveFlowsByOwner(Micros time) const {
 }
 
 bool ObservedRun::IsAffected(const Fault& fault, const FlowRecord& flow) const {
-  const int owner = GetOwner(flow, fault.interval.begin);
-  return std::any_of(
-      fault.affected_nodes.begin(), fault.affected_nodes.end(), [&](const NodeSet& nodes) {
-        return nodes.Contains(Role::kShard, owner) || nodes.Contains(Role::kHost, flow.host);
-      });
+  return fault.Names(Role::kShard, GetOwner(flow, fault.interval.begin)) ||
+         fault.Names(Role::kHost, flow.host);
 }
 
 bool ObservedRun::IsSteady(Micros time) const {
@@ -131,9 +134,13 @@ bool ObservedRun::IsInFlightAtFault(const FlowRecord& flow, Micros time) const {
     const EventRecord& event = record_.events[fault.event_index];
     const Interval interval{fault.interval.begin - kTransitMargin,
                             event.full_effect.begin + clock_error_ + kTransitMargin};
-    // No server has revealed the shard of a flow that was never admitted.
-    return interval.Contains(time) && CanDropPackets(*fault.event, event) &&
-           (fault.affected_nodes.empty() || !flow.IsAdmitted() || IsAffected(fault, flow));
+    if (!interval.Contains(time) || !CanDropPackets(*fault.event, event)) return false;
+    const auto has_faulty_owner = [&](Ipv4Address home) {
+      return fault.Names(Role::kShard, routes_.GetOwner(home, fault.interval.begin));
+    };
+    return fault.affected_nodes.empty() || IsAffected(fault, flow) ||
+           (!flow.IsAdmitted() &&
+            std::ranges::any_of(slices_.GetHomes(flow, {time, time + 1us}), has_faulty_owner));
   });
 }
 
@@ -149,6 +156,13 @@ std::string ObservedRun::DescribeFlow(const FlowRecord& flow) const {
       fmt::format("{} flow of tenant {}, VM {} port {} on host {} to {}, started at {:.3f} s",
                   flow.is_udp ? "UDP" : "TCP", flow.tenant, flow.vm, flow.inside_port, flow.host,
                   ToString(flow.GetServerEndpoint()), ToSeconds(flow.start));
+  for (const Ipv4Address home : slices_.GetHomes(flow, {flow.start, flow.start + 1us})) {
+    const int owner = routes_.GetOwner(home, flow.start);
+    const auto states = slices_.GetStates(home, owner, {flow.start, flow.start});
+    text += fmt::format(", home {} (on shard-{}", ToString(home), owner);
+    const bool has_buddy = !states.empty() && states.front().buddy != kNoShard;
+    text += has_buddy ? fmt::format(" and shard-{})", states.front().buddy) : ")";
+  }
   if (flow.IsAdmitted()) {
     text += fmt::format(", live as {} from {:.3f} s (on shard-{}) to {:.3f} s",
                         ToString(flow.GetPublicEndpoint()), ToSeconds(flow.admit),

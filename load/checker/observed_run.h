@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "load/checker/route_history.h"
+#include "load/checker/slice_history.h"
 #include "load/record/part_group.h"
 #include "load/record/run_record.h"
 
@@ -25,6 +26,9 @@ struct Fault {
   bool is_crash = false;
   bool is_on_control_plane = false;
   std::vector<NodeSet> affected_nodes;  // Shards and hosts whose flows are affected.
+
+  // Whether the node is among `affected_nodes`.
+  bool Names(Role role, int index) const;
 };
 
 // A record together with the definitions that several predicates share.
@@ -42,6 +46,7 @@ class ObservedRun {
   Tier GetTier() const { return tier_; }
   Micros GetClockError() const { return clock_error_; }
   const RouteHistory& GetRoutes() const { return routes_; }
+  const SliceHistory& GetSlices() const { return slices_; }
   const std::vector<Fault>& GetFaults() const { return faults_; }
   Interval GetMeasureInterval() const { return workload_.phases.GetMeasureInterval(); }
 
@@ -72,6 +77,7 @@ class ObservedRun {
   Tier tier_;
   Micros clock_error_;
   RouteHistory routes_;
+  SliceHistory slices_;
   std::vector<Fault> faults_;
 };
 

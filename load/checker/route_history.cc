@@ -48,6 +48,12 @@ std::optional<Ipv4Prefix> RouteHistory::FindPrefix(Ipv4Address address) const {
   return routes->front().prefix;
 }
 
+std::map<Ipv4Address, size_t> RouteHistory::NumberPrefixes() const {
+  std::map<Ipv4Address, size_t> indexes;
+  for (const auto& [base, routes] : routes_by_base_) indexes.try_emplace(base, indexes.size());
+  return indexes;
+}
+
 std::vector<RouteRecord> RouteHistory::GetChanges(Interval interval) const {
   std::vector<RouteRecord> changes;
   for (const auto& [base, routes] : routes_by_base_) {

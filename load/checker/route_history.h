@@ -20,6 +20,8 @@ class RouteHistory {
   // The owners of `address` at any time in `interval`, including its end, in order.
   std::vector<int> GetOwners(Ipv4Address address, Interval interval) const;
   std::optional<Ipv4Prefix> FindPrefix(Ipv4Address address) const;
+  // Maps the first address of each prefix to its index among them.
+  std::map<Ipv4Address, size_t> NumberPrefixes() const;
   // The routes that replaced another next hop within `interval`, in order of time.
   std::vector<RouteRecord> GetChanges(Interval interval) const;
 

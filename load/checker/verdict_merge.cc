@@ -2,9 +2,15 @@
 
 #include <algorithm>
 #include <array>
-#include <nlohmann/json.hpp>
+
+#include "load/record/json_values.h"
 
 namespace shardnat::load {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TimedCount, count, times)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CauseCounts, total, by_slice, by_owner, by_tenant, by_second,
+                                   example)
+
 namespace {
 
 // Each part has counted these among its own flows. Any other metric is a maximum over the flows, or
@@ -72,7 +78,8 @@ void MergeVerdicts(PartGroup& parts, Verdict& verdict) {
   // Unlike JSON text, CBOR has infinite values.
   std::string own_message;
   json::to_cbor(
-      json::array({std::exchange(verdict.metrics, {}), std::exchange(verdict.examples, {})}),
+      json::array({std::exchange(verdict.metrics, {}), std::exchange(verdict.examples, {}),
+                   std::exchange(verdict.causes, {})}),
       own_message);
   for (const std::string& message : parts.GatherMessages(own_message)) {
     if (message.empty()) continue;
@@ -80,6 +87,9 @@ void MergeVerdicts(PartGroup& parts, Verdict& verdict) {
     auto examples = part.at(1).get<decltype(verdict.examples)>();
     for (const auto& [metric, value] : part.at(0).get<MetricValues>())
       MergeMetric(metric, value, examples[metric], verdict);
+    for (const auto& [failure, causes] : part.at(2).get<CauseTable>()) {
+      for (const auto& [name, counts] : causes) verdict.causes[failure][name] += counts;
+    }
   }
 }
 

@@ -19,6 +19,7 @@
 #include "operations/address_actions.h"
 #include "operations/shard_actions.h"
 #include "os/polling.h"
+#include "placement/map_codec.h"
 
 namespace shardnat::load {
 namespace {
@@ -104,6 +105,31 @@ absl::Status PrepareGateway(const Workload& workload, Deployment& deployment,
     for (const operations::SliceStatus& slice : status.slices) prefixes.push_back(slice.prefix);
     return absl::OkStatus();
   });
+}
+
+// Returns the map that the coordinator reads.
+absl::StatusOr<placement::MapPointer> SharePlacementMap(Deployment& deployment,
+                                                        const ExecutionOptions& options) {
+  std::string encoding;
+  if (options.parts.IsCoordinator()) {
+    RETURN_IF_ERROR(WaitUntilReady(options, [&]() -> absl::Status {
+      ASSIGN_OR_RETURN(const placement::MapPointer map, ReadPlacementMap(deployment.GetOperator()));
+      encoding = placement::EncodeMap(*map, placement::MapDetail::kHomesOnly);
+      return absl::OkStatus();
+    }));
+  }
+  encoding = options.parts.GatherMessages(encoding).front();
+  RETURN_IF_ERROR(options.parts.GetStatus());
+  return placement::DecodeMap(encoding);
+}
+
+// A flow has the same bucket in all versions of `map`.
+void AssignBuckets(const placement::PlacementMap& map, const Population& population,
+                   RunRecord& record) {
+  for (FlowRecord& flow : record.flows) {
+    flow.bucket = map.GetBucket(GetTenantId(flow.tenant), population.vms[flow.vm].address,
+                                flow.server_address);
+  }
 }
 
 // Returns the attachments that this part records. No two parts write one page, so none conflict.
@@ -195,6 +221,7 @@ absl::Status ShowProgressUntilEnd(const RunContext& context, const ExecutionOpti
 
 absl::StatusOr<RunRecord> RunPhases(const RunContext& context, RunClock& clock,
                                     const std::set<int>& sampled_shards,
+                                    const placement::PlacementMap& map,
                                     const ExecutionOptions& options) {
   RETURN_IF_ERROR(context.traffic.StartTraffic(clock.ToMachineTime(0s)));
   ProcessSupervisor processes(context, context.deployment.GetProcesses());
@@ -217,6 +244,7 @@ absl::StatusOr<RunRecord> RunPhases(const RunContext& context, RunClock& clock,
   if (!hosts.empty()) start_task([&] { return host_processes.SampleProcesses(); });
   if (context.parts.IsCoordinator()) {
     start_task([&] { return SampleRoutes(context); });
+    start_task([&] { return SamplePlacements(context, map); });
     start_task([&] { return CountRouteChanges(context); });
   }
   for (const int shard : sampled_shards)
@@ -228,6 +256,7 @@ absl::StatusOr<RunRecord> RunPhases(const RunContext& context, RunClock& clock,
   RunRecord observations;
   for (std::future<RunRecord>& task : tasks) MergeRecord(task.get(), observations);
   RunRecord record = context.traffic.FinishRecord();
+  AssignBuckets(map, CreatePopulation(context.workload, context.seed), record);
   MergeRecord(std::move(observations), record);
   return record;
 }
@@ -243,6 +272,7 @@ absl::StatusOr<Execution> ExecuteWorkload(const Workload& workload, Deployment& 
     RETURN_IF_ERROR(PrepareGateway(workload, deployment, options, prefixes));
   prefixes = parts.GatherRows(prefixes);
   RETURN_IF_ERROR(parts.GetStatus());
+  ASSIGN_OR_RETURN(const placement::MapPointer map, SharePlacementMap(deployment, options));
   options.trace.WriteStep("gateway ready");
   ASSIGN_OR_RETURN(const std::unique_ptr<TrafficDriver> traffic,
                    TrafficDriver::Create(workload, options.seed, deployment.GetFabric(),
@@ -284,7 +314,7 @@ absl::StatusOr<Execution> ExecuteWorkload(const Workload& workload, Deployment& 
   const RunContext context{workload, options.seed, clock,         deployment,
                            parts,    *traffic,     options.trace, report_with_time};
   RunRecord& record = execution.record;
-  ASSIGN_OR_RETURN(record, RunPhases(context, clock, sampled_shards, options));
+  ASSIGN_OR_RETURN(record, RunPhases(context, clock, sampled_shards, *map, options));
   options.trace.WriteStep("traffic ended");
   record.topology = std::move(topology);
   ASSIGN_OR_RETURN(const CounterMap kernel_drops, deployment.ReadKernelDrops());

@@ -8,10 +8,31 @@ namespace {
 using nlohmann::json;
 
 constexpr Duration kRequestTimeout = 500ms;
+constexpr Duration kMapReadTimeout = 5s;
+constexpr Micros kMapSampleInterval = 500ms;
 
 absl::StatusOr<json> ReadReport(const RunContext& context, const std::string& node) {
   return context.deployment.GetOperator().CallNode(
       node, {.path = "/v1/status", .timeout = kRequestTimeout});
+}
+
+// Asks the router at `router_index` first, and sets that to the router that answered.
+absl::StatusOr<json> ReadRouterReport(const RunContext& context, size_t& router_index) {
+  const std::vector<wire::RouterAddress>& routers = context.deployment.GetFabric().routers;
+  absl::StatusOr<json> report;
+  for (size_t attempt = 0; attempt < routers.size(); ++attempt) {
+    report = ReadReport(context, ToString(routers[router_index].id));
+    if (report.ok()) break;
+    router_index = (router_index + 1) % routers.size();
+  }
+  return report;
+}
+
+PlacementRecord CreatePlacementRecord(const placement::PlacementMap& map, Interval creation) {
+  PlacementRecord record{creation};
+  for (const SliceId home : map.contents().homes)
+    record.homes.push_back(map.FindSlice(home)->prefix.base);
+  return record;
 }
 
 bool WaitForNextSample(const RunClock& clock) {
@@ -26,14 +47,21 @@ class CounterAccumulator {
   void AddSample(const CounterMap& counters, bool has_restarted) {
     if (has_restarted) previous_.emplace();
     if (!previous_) previous_ = counters;
+    uint64_t max_increase = 0;
+    fastest_counter_.clear();
     for (const auto& [name, count] : counters) {
       uint64_t& previous_count = (*previous_)[name];
-      increases_[name] += count - std::min(count, previous_count);
+      const uint64_t increase = count - std::min(count, previous_count);
+      increases_[name] += increase;
+      if (increase > max_increase) fastest_counter_ = name;
+      max_increase = std::max(max_increase, increase);
       previous_count = count;
     }
   }
 
   const CounterMap& GetIncreases() const { return increases_; }
+  // The name with the greatest increase in the last sample; empty if none has increased.
+  const std::string& GetFastestCounter() const { return fastest_counter_; }
   uint64_t GetTotalIncrease() const {
     uint64_t total = 0;
     for (const auto& [name, count] : increases_) total += count;
@@ -43,6 +71,7 @@ class CounterAccumulator {
  private:
   std::optional<CounterMap> previous_;
   CounterMap increases_;
+  std::string fastest_counter_;
 };
 
 int CountUnprotectedSlices(const json& report) {
@@ -58,6 +87,24 @@ uint64_t CountOwnedSessions(const json& report) {
     if (slice.value("role", "") == "owner") count += slice.value("session_count", uint64_t{0});
   }
   return count;
+}
+
+// Adds a row to `record` for each owned slice whose state differs from that in `states`.
+void RecordSliceChanges(const json& report, Micros time, int shard,
+                        std::map<Ipv4Address, SliceSample>& states, RunRecord& record) {
+  for (const json& slice : report.at("slices")) {
+    const auto prefix = ParseIpv4Prefix(slice.value("prefix", ""));
+    if (slice.value("role", "") != "owner" || !prefix.ok()) continue;
+    SliceSample sample{time, prefix->base, shard, kNoShard,
+                       ShortName(slice.value("protection", ""))};
+    if (const json& name = slice.at("buddy"); name.is_string()) {
+      if (const auto buddy = ParseShardId(name.get<std::string>()); buddy.ok())
+        sample.buddy = ToNumber(*buddy);
+    }
+    const SliceSample previous = std::exchange(states[prefix->base], sample);
+    if (previous.buddy != sample.buddy || previous.protection != sample.protection)
+      record.slice_samples.push_back(sample);
+  }
 }
 
 void TraceCounters(const RunContext& context, const json& report, json row) {
@@ -104,13 +151,7 @@ class ShardTracer {
 
 absl::StatusOr<std::vector<RouteRecord>> ReadRoutes(const RunContext& context,
                                                     size_t& router_index) {
-  const std::vector<wire::RouterAddress>& routers = context.deployment.GetFabric().routers;
-  absl::StatusOr<json> report;
-  for (size_t attempt = 0; attempt < routers.size(); ++attempt) {
-    report = ReadReport(context, ToString(routers[router_index].id));
-    if (report.ok()) break;
-    router_index = (router_index + 1) % routers.size();
-  }
+  const absl::StatusOr<json> report = ReadRouterReport(context, router_index);
   RETURN_IF_ERROR(report.status());
   const Micros now = context.clock.ReadTime();
   std::vector<RouteRecord> routes;
@@ -142,6 +183,34 @@ RunRecord SampleRoutes(const RunContext& context) {
   for (const wire::RouterAddress& router : context.deployment.GetFabric().routers) {
     const absl::StatusOr<json> report = ReadReport(context, ToString(router.id));
     if (report.ok()) record.AddGatewayCounters("router", report->at("drops"));
+  }
+  return record;
+}
+
+absl::StatusOr<placement::MapPointer> ReadPlacementMap(operations::OperatorClient& client) {
+  ASSIGN_OR_RETURN(const store::ClusterStatePointer state, client.ReadState(kMapReadTimeout));
+  if (!state->map) return absl::UnavailableError("the cluster has no placement map");
+  return state->map;
+}
+
+RunRecord SamplePlacements(const RunContext& context, const placement::PlacementMap& initial_map) {
+  RunRecord record;
+  record.placements.push_back(CreatePlacementRecord(initial_map, {-kNoTime, -kNoTime}));
+  MapVersion version = initial_map.version();
+  Micros confirmation_time{};  // Until then, `version` was the newest.
+  size_t router_index = context.deployment.GetFabric().routers.size() - 1;
+  while (context.clock.WaitFor(kMapSampleInterval)) {
+    const Micros time = context.clock.ReadTime();
+    const absl::StatusOr<json> report = ReadRouterReport(context, router_index);
+    if (!report.ok()) continue;
+    if (report->at("map_version") > version) {
+      const auto map = ReadPlacementMap(context.deployment.GetOperator());
+      if (!map.ok()) continue;
+      version = (*map)->version();
+      record.placements.push_back(
+          CreatePlacementRecord(**map, {confirmation_time, context.clock.ReadTime()}));
+    }
+    confirmation_time = time;
   }
   return record;
 }
@@ -181,6 +250,7 @@ RunRecord SampleShard(const RunContext& context, int shard) {
   CounterAccumulator owner_changes;
   json process_id;  // A process that restores its tables keeps the incarnation.
   ShardTracer tracer;
+  std::map<Ipv4Address, SliceSample> slice_states;
   bool is_first_attempt = true;
   do {
     const absl::StatusOr<json> report = ReadReport(context, GetNodeName(Role::kShard, shard));
@@ -194,9 +264,11 @@ RunRecord SampleShard(const RunContext& context, int shard) {
     CounterMap changes;
     for (const char* name : kOwnerChangeCounters) changes[name] = report->at("counters").at(name);
     owner_changes.AddSample(changes, has_restarted);
-    record.shard_samples.push_back({context.clock.ReadTime(), shard,
-                                    CountUnprotectedSlices(*report), refusals.GetTotalIncrease(),
-                                    CountOwnedSessions(*report)});
+    const Micros time = context.clock.ReadTime();
+    RecordSliceChanges(*report, time, shard, slice_states, record);
+    record.shard_samples.push_back({time, shard, CountUnprotectedSlices(*report),
+                                    refusals.GetTotalIncrease(), CountOwnedSessions(*report),
+                                    ShortName(refusals.GetFastestCounter())});
   } while (WaitForNextSample(context.clock));
   record.AddGatewayCounters("shard.refused", refusals.GetIncreases());
   record.AddGatewayCounters("shard", owner_changes.GetIncreases());

@@ -3,6 +3,7 @@
 // Functions that poll the gateway's admin API every 100 ms until the run's clock stops.
 
 #include "load/faults/run_context.h"
+#include "placement/placement_map.h"
 
 namespace shardnat::load {
 
@@ -14,10 +15,16 @@ absl::StatusOr<std::vector<RouteRecord>> ReadRoutes(const RunContext& context,
 // Records every change of a route.
 RunRecord SampleRoutes(const RunContext& context);
 
+// Reads the placement map from etcd. Fails with kUnavailable if there is none.
+absl::StatusOr<placement::MapPointer> ReadPlacementMap(operations::OperatorClient& client);
+
+// Records `initial_map`, and each later map of which a router learns.
+RunRecord SamplePlacements(const RunContext& context, const placement::PlacementMap& initial_map);
+
 // Records kRouteChangeCounter, across the routers' restarts.
 RunRecord CountRouteChanges(const RunContext& context);
 
-// Records the refusal counters and the protection of one shard, across its restarts.
+// Records the refusal counters of one shard and the states of its slices, across its restarts.
 RunRecord SampleShard(const RunContext& context, int shard);
 
 }  // namespace shardnat::load

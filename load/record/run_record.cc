@@ -108,6 +108,8 @@ void MergeRecord(RunRecord part, RunRecord& total) {
   AppendRows(part.bare_acks, total.bare_acks);
   AppendRows(part.routes, total.routes);
   AppendRows(part.shard_samples, total.shard_samples);
+  AppendRows(part.slice_samples, total.slice_samples);
+  AppendRows(part.placements, total.placements);
   AddRows(part.buckets, total.buckets);
   AddRows(part.packet_delays, total.packet_delays);
   AddRows(part.resources, total.resources);

@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <deque>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/address.h"
@@ -26,6 +27,7 @@ struct FlowRecord {
   Micros end = kNoTime;
   uint32_t tenant = 0;
   uint32_t vm = 0;
+  uint32_t bucket = 0;         // An index into PlacementRecord::homes.
   Ipv4Address public_address;  // With `public_port`, the first endpoint that the server saw.
   // The greatest ordinal among the packets that the VM received.
   uint32_t last_inbound_ordinal = 0;
@@ -138,6 +140,36 @@ struct RouteRecord {
 // The interval at which routes and counters are sampled.
 inline constexpr Micros kSampleInterval = 100ms;
 
+// One version of the placement map.
+struct PlacementRecord {
+  Interval creation;               // A router learned of it at some time in this interval.
+  std::vector<Ipv4Address> homes;  // For each bucket, the first address of its home's prefix.
+};
+
+// A name from a node's status, in a row that travels between parts as bytes.
+class ShortName {
+ public:
+  ShortName() = default;
+  explicit ShortName(std::string_view name) { name.copy(text_.data(), text_.size() - 1); }
+
+  bool operator==(const ShortName&) const = default;
+  std::string_view Get() const { return text_.data(); }
+
+ private:
+  std::array<char, 32> text_{};
+};
+
+// What `owner` reported for `slice`, which is the first address of its prefix, from `time` on.
+struct SliceSample {
+  Micros time{};
+  Ipv4Address slice;
+  int owner = 0;
+  int buddy = kNoShard;
+  ShortName protection;
+
+  bool IsProtected() const { return protection.Get() == "protected"; }
+};
+
 struct ShardSample {
   Micros time{};
   int shard = 0;
@@ -145,6 +177,7 @@ struct ShardSample {
   // The sum of all refusal counters over the shard's incarnations, since the start of the run.
   uint64_t refusal_count = 0;
   uint64_t session_count = 0;  // Of the slices that the shard owns.
+  ShortName main_refusal;  // The most frequent reason since the previous sample, if there was any.
 };
 
 // In RunRecord::gateway_counters.
@@ -232,6 +265,8 @@ struct RunRecord {
   std::deque<GeneratorFlows> generator_flows;
   std::deque<RouteRecord> routes;
   std::deque<ShardSample> shard_samples;
+  std::deque<SliceSample> slice_samples;
+  std::vector<PlacementRecord> placements;    // In order of time.
   std::vector<TrafficBucket> buckets;         // One for each kBucketDuration.
   std::vector<ResourceSample> resources;      // One for each second.
   std::vector<DelayHistogram> packet_delays;  // Of live flows, for each second of transmission.

@@ -1,24 +1,16 @@
 #include "load/record/shared_tables.h"
 
-#include <nlohmann/json.hpp>
-
-template <>
-struct nlohmann::adl_serializer<shardnat::load::Micros> {
-  static void to_json(json& value, shardnat::load::Micros time) { value = time.count(); }
-  static void from_json(const json& value, shardnat::load::Micros& time) {
-    time = shardnat::load::Micros(value.get<int64_t>());
-  }
-};
+#include "load/record/json_values.h"
 
 namespace shardnat::load {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Interval, begin, end)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlacementRecord, creation, homes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeSet, role, indexes, is_named)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EventRecord, is_skipped, interval, full_effect, target,
                                    destination, has_timed_out)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterTopology, shards, router_count, public_address_count)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunRecord, events, topology, gateway_counters, unscripted_exits,
-                                   failed_operations, harness_problems)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunRecord, events, topology, placements, gateway_counters,
+                                   unscripted_exits, failed_operations, harness_problems)
 
 namespace {
 
@@ -46,6 +38,7 @@ void ShareTables(PartGroup& parts, RunRecord& record) {
   json(total).get_to(record);
   GatherTable(parts, record.routes);
   GatherTable(parts, record.shard_samples);
+  GatherTable(parts, record.slice_samples);
   SumTable(parts, record.buckets);
   SumTable(parts, record.resources);
 }

@@ -136,6 +136,9 @@ std::string FormatRun(const RunResult& run) {
   html +=
       "<p>Grey: prefill, warmup and audit. Red: faults. Yellow: planned changes and bursts.</p>\n";
   if (!run.verdict.events.empty()) html += FormatHtmlTable(BuildEventTable(run));
+  for (const TextTable& table : {BuildAdmissionTable(run), BuildCauseTable(run)}) {
+    if (table.size() > 1) html += FormatHtmlTable(table);
+  }
   TextTable counters = {{"DROPS AND REFUSALS THAT THE GATEWAY COUNTED", "PACKETS"}};
   for (const auto& [name, count] : run.verdict.gateway_counters)
     counters.push_back({name, FormatValue(count)});

@@ -27,14 +27,47 @@ json BuildMetrics(const MetricValues& metrics) {
   return object;
 }
 
+json BuildTimedCount(const TimedCount& count) {
+  return {{"count", count.count},
+          {"first_s", ToSeconds(count.times.begin)},
+          {"last_s", ToSeconds(count.times.end)}};
+}
+
+json BuildCause(const CauseCounts& counts) {
+  json object = BuildTimedCount(counts.total);
+  object["example"] = counts.example;
+  for (const auto& [slice, count] : counts.by_slice)
+    object["by_slice"][ToString(slice)] = BuildTimedCount(count);
+  for (const auto& [owner, count] : counts.by_owner)
+    object["by_owner"][owner == kNoShard ? "none" : GetNodeName(Role::kShard, owner)] = count;
+  for (const auto& [tenant, count] : counts.by_tenant)
+    object["by_tenant"][std::to_string(tenant)] = count;
+  for (const auto& [second, count] : counts.by_second)
+    object["by_second"][std::to_string(second)] = count;
+  return object;
+}
+
+json BuildSlice(const SliceAdmission& slice) {
+  return {{"slice", ToString(slice.slice)},
+          {"failed_replica", kSliceImpactNames[ToNumber(slice.impact)]},
+          {"flow_count", slice.flow_count},
+          {"lost_first_packet_count", slice.lost_first_packet_count},
+          {"longest_wait_ms", ToMilliseconds(slice.longest_wait)},
+          {"admission_gap_ms", ToMilliseconds(slice.longest_gap)},
+          {"resumed_ms", ToMilliseconds(slice.resume_delay)}};
+}
+
 json BuildEvent(const EventOutcome& event) {
+  json slices = json::array();
+  for (const SliceAdmission& slice : event.slices) slices.push_back(BuildSlice(slice));
   return {{"description", event.description},
           {"skipped", event.is_skipped},
           {"start_s", ToSeconds(event.interval.begin)},
           {"end_s", ToSeconds(event.interval.end)},
           {"stall_ms", ToJsonNumber(event.affected_stall_ms)},
           {"admission_recovery_s", ToJsonNumber(event.admission_recovery_s)},
-          {"redundancy_recovery_s", ToJsonNumber(event.redundancy_recovery_s)}};
+          {"redundancy_recovery_s", ToJsonNumber(event.redundancy_recovery_s)},
+          {"slices", std::move(slices)}};
 }
 
 json BuildRun(const RunResult& run) {
@@ -48,10 +81,14 @@ json BuildRun(const RunResult& run) {
                  {"invalid_reasons", verdict.invalid_reasons},
                  {"metrics", BuildMetrics(verdict.metrics)},
                  {"examples", json::object()},
+                 {"causes", json::object()},
                  {"events", json::array()},
                  {"gateway_counters", verdict.gateway_counters}};
   for (const auto& [metric, examples] : verdict.examples)
     object["examples"][std::string(GetName(metric))] = examples;
+  for (const auto& [failure, causes] : verdict.causes) {
+    for (const auto& [name, counts] : causes) object["causes"][failure][name] = BuildCause(counts);
+  }
   for (const EventOutcome& event : verdict.events) object["events"].push_back(BuildEvent(event));
   for (const TimelineSeries& series : kTimelineSeries) {
     json& values = object["timeline"][series.key];

@@ -14,6 +14,13 @@ std::string FormatOptional(const std::optional<double>& value) {
   return value ? FormatValue(*value) : "";
 }
 
+// Formats the median and the maximum of `field` in milliseconds. `slices` must not be empty.
+std::string FormatSpread(std::vector<SliceAdmission> slices, Micros SliceAdmission::*field) {
+  std::ranges::sort(slices, {}, field);
+  return fmt::format("{}; {}", FormatValue(ToMilliseconds(slices[slices.size() / 2].*field)),
+                     FormatValue(ToMilliseconds(slices.back().*field)));
+}
+
 }  // namespace
 
 std::string FormatValue(double value) {
@@ -74,6 +81,41 @@ TextTable BuildEventTable(const RunResult& run) {
                      FormatOptional(event.affected_stall_ms),
                      FormatOptional(event.admission_recovery_s),
                      FormatOptional(event.redundancy_recovery_s)});
+  }
+  return table;
+}
+
+TextTable BuildAdmissionTable(const RunResult& run) {
+  TextTable table = {{"EVENT", "FAILED_REPLICA", "SLICES", "LOST_FIRST_PACKETS", "LONGEST_WAIT_MS",
+                      "ADMISSION_GAP_MS", "RESUMED_MS"}};
+  for (size_t index = 0; index < run.verdict.events.size(); ++index) {
+    std::map<SliceImpact, std::vector<SliceAdmission>> groups;
+    for (const SliceAdmission& slice : run.verdict.events[index].slices)
+      groups[slice.impact].push_back(slice);
+    for (const auto& [impact, slices] : groups) {
+      uint64_t lost_count = 0;
+      for (const SliceAdmission& slice : slices) lost_count += slice.lost_first_packet_count;
+      table.push_back({std::to_string(index + 1), std::string(kSliceImpactNames[ToNumber(impact)]),
+                       std::to_string(slices.size()), FormatValue(lost_count),
+                       FormatSpread(slices, &SliceAdmission::longest_wait),
+                       FormatSpread(slices, &SliceAdmission::longest_gap),
+                       impact == SliceImpact::kNone
+                           ? ""
+                           : FormatSpread(slices, &SliceAdmission::resume_delay)});
+    }
+  }
+  return table;
+}
+
+TextTable BuildCauseTable(const RunResult& run) {
+  TextTable table = {{"FAILURE", "CAUSE", "COUNT", "SLICES", "FIRST_S", "LAST_S"}};
+  for (const auto& [failure, causes] : run.verdict.causes) {
+    for (const auto& [name, counts] : causes) {
+      table.push_back({failure, name, FormatValue(counts.total.count),
+                       std::to_string(counts.by_slice.size()),
+                       fmt::format("{:.2f}", ToSeconds(counts.total.times.begin)),
+                       fmt::format("{:.2f}", ToSeconds(counts.total.times.end))});
+    }
   }
   return table;
 }

@@ -22,6 +22,9 @@ std::string FormatValue(double value);
 std::string FormatHeadline(const Summary& summary);
 TextTable BuildMetricTable(const Summary& summary);
 TextTable BuildEventTable(const RunResult& run);
+// For each fault, the medians and maxima of SliceAdmission among the slices with each impact.
+TextTable BuildAdmissionTable(const RunResult& run);
+TextTable BuildCauseTable(const RunResult& run);
 // Why the run is invalid, and examples for each failed bound.
 std::vector<std::string> ListFindings(const RunResult& run);
 

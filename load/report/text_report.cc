@@ -22,6 +22,9 @@ std::string FormatTextReport(const Summary& summary) {
     if (run.verdict.events.empty() && findings.empty()) continue;
     text += fmt::format("Seed {}:\n", run.variant.seed);
     if (!run.verdict.events.empty()) text += FormatTable(BuildEventTable(run));
+    for (const TextTable& table : {BuildAdmissionTable(run), BuildCauseTable(run)}) {
+      if (table.size() > 1) text += FormatTable(table);
+    }
     for (const std::string& finding : findings) text += finding + "\n";
     if (!findings.empty()) text += "\n";
   }

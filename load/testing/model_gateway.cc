@@ -12,6 +12,11 @@ constexpr uint64_t kSeed = 1;
 constexpr std::array<Ipv4Prefix, 2> kPrefixes = {
     {{Ipv4Address::FromOctets(198, 18, 0, 0)}, {Ipv4Address::FromOctets(198, 18, 0, 1)}}};
 
+// Returns an index into kPrefixes.
+uint32_t GetBucket(uint32_t vm, Ipv4Address server) {
+  return (vm + server.value) % kPrefixes.size();
+}
+
 class ModelGateway final : public PacketOutput {
  public:
   ModelGateway(GatewayDefects defects, Micros crash_time)
@@ -94,8 +99,7 @@ class ModelGateway final : public PacketOutput {
     if (entry == sessions_by_flow_.end() || IsLost(now, entry->second)) {
       if (!fields.is_udp && fields.tcp_flags != kTcpSyn && !defects_.adopts_unknown_flows)
         return false;
-      const Ipv4Address address =
-          kPrefixes[(packet.vm + fields.destination.address.value) % kPrefixes.size()].base;
+      const Ipv4Address address = kPrefixes[GetBucket(packet.vm, fields.destination.address)].base;
       if (address == kPrefixes[1].base && defects_.refusal_interval.Contains(now)) return false;
       const uint16_t port = AllocatePort(address, packet);
       entry = sessions_by_flow_
@@ -162,6 +166,8 @@ RunRecord RunAgainstModelGateway(const Workload& workload, const GatewayDefects&
     gateway.DeliverPackets(now, generator);
   }
   MergeRecord(generator.FinishRecord(), record);
+  record.placements = {{{}, {kPrefixes[0].base, kPrefixes[1].base}}};
+  for (FlowRecord& flow : record.flows) flow.bucket = GetBucket(flow.vm, flow.server_address);
   return record;
 }
 

@@ -15,8 +15,8 @@ namespace shardnat::load {
 //   Eligible  A new flow that must succeed: its server answers, and its tenant is under 95% of its
 //             cap. With `allow_port_refusal`, the tenant is also under its fair share of ports.
 //   Excused   A connect that failed within 15 s of a fault on its path. If its tenant was short of
-//             ports, it may have been referred to any shard, so the first 600 ms of any shard's cut
-//             count too, and so does any fault of a shard on whose slice it was short.
+//             ports on its home, it may have been referred to any shard, so the first 600 ms of any
+//             shard's cut count too.
 enum class Metric : uint8_t {
   // Established flows that got an unscripted RST or ICMP error, changed their public endpoint,
   // stalled for 15 s or failed the audit.

@@ -21,6 +21,7 @@ struct Interval {
   Micros begin{};
   Micros end{};
 
+  bool operator==(const Interval&) const = default;
   bool Contains(Micros time) const { return begin <= time && time < end; }
   bool Overlaps(Interval other) const { return begin < other.end && other.begin < end; }
   Micros GetDuration() const { return end - begin; }

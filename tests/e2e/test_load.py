@@ -126,7 +126,12 @@ def test_parts_keep_the_promises_through_a_cut_and_the_loss_of_a_failure_domain(
         "--override=topology.spare_shard_count=0", "--override=phases.measure_s=11",
         "--shards-per-part=1", "--parts-per-domain=2", "--trace", SHORT_LEASE_OPTION)
     metrics = check_report(result)
-    assert json.loads(result.stdout)["runs"][0]["events"][1]["description"] == "crash 2 shard nodes"
+    run = json.loads(result.stdout)["runs"][0]
+    assert run["events"][1]["description"] == "crash 2 shard nodes"
+    assert "owner" in {entry["failed_replica"] for entry in run["events"][1]["slices"]}
+    # Each slice has one address, and none is short of ports.
+    for metric in ("first_packet_wait_ms", "inbound_stall_ms", "outbound_stall_ms"):
+        assert re.search(r"home ([\d.]+) .* live as \1:", run["examples"][metric][0])
     # The isolated shard refuses flows, unless its buddy wrote to etcd first. Then its four slices
     # changed their owner, besides the eight of the crash.
     assert metrics["refused_packet_count"] > 0 or metrics["owner_change_count"] >= 12
