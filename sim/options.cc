@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "nat/records.h"
+
 namespace shardnat::sim {
 
 void UseShortTimers(Options& options) {
@@ -44,6 +46,11 @@ void UseSlowHeartbeats(Options& options) {
   options.shard.link.health_period = 8s;
   options.shard.replication.keepalive_interval = 2s;
   options.shard.slice.nat.port_quarantine = 60s;
+}
+
+void UseSlowSnapshots(Options& options, Duration chunk_interval) {
+  options.shard.slice.max_session_chunk_size = nat::kMaxEncodedRecordSize;
+  options.shard.replication.min_snapshot_chunk_interval = chunk_interval;
 }
 
 void SetPortCount(Options& options, int port_count) {

@@ -54,6 +54,10 @@ Options MakeShortLeaseOptions(Options options = {});
 // failure then takes 3 s.
 void UseSlowHeartbeats(Options& options);
 
+// Gives each chunk of a snapshot about one session, and sends one every `chunk_interval`. The
+// snapshot of a small table then lasts as long as that of a large one.
+void UseSlowSnapshots(Options& options, Duration chunk_interval);
+
 // Limits each public address to `port_count` ports.
 void SetPortCount(Options& options, int port_count);
 

@@ -54,6 +54,13 @@ void DrawLongLease(Random& random, SeedPlan& plan) {
   plan.has_long_lease = true;
 }
 
+// A single fault's outage is bounded, and may include a snapshot of some 100 chunks.
+void DrawSlowSnapshots(Random& random, SeedPlan& plan) {
+  UseSlowSnapshots(plan.options,
+                   plan.has_single_faults ? 2ms : DrawElement<Duration>(random, {2ms, 8ms, 20ms}));
+  plan.has_slow_snapshots = true;
+}
+
 }  // namespace
 
 SeedPlan DrawSeedPlan(uint64_t seed) {
@@ -75,10 +82,12 @@ SeedPlan DrawSeedPlan(uint64_t seed) {
   if (seed % 2 == 0) plan.options.shard.slice.nat.outage_extension = 0s;
   DrawFastPathOptions(random, plan);
   plan.loses_hosts = seed % 3 != 0;
-  plan.has_restarts = seed >= 2 * kFirstAddressSeed;
-  plan.changes_addresses = seed / kFirstAddressSeed % 2 == 1;
-  if (seed >= 4 * kFirstAddressSeed) DrawLongLease(random, plan);
-  plan.changes_policy = seed >= 6 * kFirstAddressSeed;
+  const uint64_t kind = seed % kFirstSlowSnapshotSeed / kFirstAddressSeed;
+  plan.has_restarts = kind >= 2;
+  plan.changes_addresses = kind % 2 == 1;
+  if (kind >= 4) DrawLongLease(random, plan);
+  plan.changes_policy = kind >= 6;
+  if (seed >= kFirstSlowSnapshotSeed) DrawSlowSnapshots(random, plan);
   return plan;
 }
 

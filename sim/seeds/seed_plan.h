@@ -13,6 +13,8 @@ inline constexpr TenantId kUnlimitedTenant{2};
 // this number on restart processes instead, and those from three times it do both. From four
 // times it on, the last two kinds repeat with a long lease, and from six times also with rules.
 inline constexpr uint64_t kFirstAddressSeed = 1'000'000'000;
+// From this seed on, all those kinds repeat with slow snapshots.
+inline constexpr uint64_t kFirstSlowSnapshotSeed = 8 * kFirstAddressSeed;
 
 // The part of a seed's run that is drawn before it starts.
 struct SeedPlan {
@@ -25,7 +27,8 @@ struct SeedPlan {
   bool has_restarts = false;  // Of shards' processes, which keep their tables.
   bool loses_hosts = false;   // With their tables. Otherwise a failed host is only isolated.
   bool has_long_lease = false;
-  bool has_small_tables = false;  // The fast path's, so that flows are refused for them.
+  bool has_slow_snapshots = false;  // Overlapping faults then prefer a snapshot's participants.
+  bool has_small_tables = false;    // The fast path's, so that flows are refused for them.
   // Few enough ports to force their reuse, so that any new flow may be refused.
   bool has_scarce_ports = false;
   // Whether TCP's idle timeout is short, and the run ends by waiting for every session to expire.

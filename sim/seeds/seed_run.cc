@@ -386,18 +386,19 @@ CounterMap SelectRarePaths(const CounterMap& counters, uint64_t first_seed) {
                                     "router.frames_replayed",
                                     "router.next_hop_failures",
                                     "shard.dropped.worker_queue_full"};
-  if (first_seed >= kFirstAddressSeed) {
+  const uint64_t kind = first_seed % kFirstSlowSnapshotSeed / kFirstAddressSeed;
+  if (kind >= 1) {
     names = {"shard.takeover",          "shard.slice_reset",
              "shard.referral_returned", "shard.refused.dedicated_ports_exhausted",
              "sim.dedicated_flows",     "sim.emptied_addresses",
              "sim.address_reuses",      "shard.tenant_homed",
              "sim.store_replacements"};
   }
-  if (first_seed >= 2 * kFirstAddressSeed) {
+  if (kind >= 2) {
     names = {"shard.takeover", "shard.resumption", "sim.restarted_processes", "sim.port_reuses"};
   }
-  if (first_seed >= 4 * kFirstAddressSeed) names.emplace_back("sim.long_outages");
-  if (first_seed >= 6 * kFirstAddressSeed) {
+  if (kind >= 4) names.emplace_back("sim.long_outages");
+  if (kind >= 6) {
     names.insert(names.end(), {"shard.refused.policy_denied", "sim.denied_flows"});
   }
   CounterMap rare_paths;

@@ -167,6 +167,10 @@ void OutgoingStream::QueueSnapshotChunks(Time now, LogIndex last_index,
     next_chunk_time_ =
         now + limits.chunk_interval * static_cast<int64_t>((count + 1) * sharing_count);
     ++chunk_count_;
+    if (const Duration interval = context_.settings.min_snapshot_chunk_interval; interval > 0s) {
+      next_chunk_time_ = now + interval;
+      return;
+    }
   }
 }
 

@@ -37,6 +37,9 @@ struct Settings {
   // A buddy or learner that leaves a segment unacked for this long is replaced. A takeover waits
   // as long if no witness answers, or if the buddy's worker was deposed within `hold_down`.
   Duration ack_timeout = 250ms;
+  // The least time between two chunks of a snapshot. If it is 0, only the limits of the stream
+  // apply.
+  Duration min_snapshot_chunk_interval = 0s;
   // How long the link to a candidate for buddy may take to come up before others are tried too.
   Duration candidate_timeout = 40ms;
   // How long the owner in a handoff waits for its log to be committed.

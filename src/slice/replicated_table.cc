@@ -29,13 +29,14 @@ VersionFloorRecord EncodeVersionFloor(MapVersion version) {
 // and the sessions.
 class TableSnapshotReader : public replication::SnapshotReader {
  public:
-  TableSnapshotReader(const ReplicatedTable& table, const SliceOutput& worker,
+  TableSnapshotReader(const ReplicatedTable& table, const SliceContext& context,
                       bool includes_sessions)
-      : unread_version_floor_(table.GetVersionFloor()),
+      : max_session_chunk_size_(context.settings.max_session_chunk_size),
+        unread_version_floor_(table.GetVersionFloor()),
         closure_reader_(table.closure().StartSnapshot()),
         address_reader_(table.addresses().StartSnapshot()),
         referral_reader_(table.referrals().StartSnapshot()),
-        location_reader_(StartVmLocationSnapshot(worker, table.sessions().ListVms())) {
+        location_reader_(StartVmLocationSnapshot(context.output, table.sessions().ListVms())) {
     if (includes_sessions) scan_.emplace(table.nat());
   }
 
@@ -47,7 +48,7 @@ class TableSnapshotReader : public replication::SnapshotReader {
       if (!address_reader_->IsFinished()) return address_reader_->ReadChunk(now, chunk);
       if (!referral_reader_->IsFinished()) return referral_reader_->ReadChunk(now, chunk);
       if (!location_reader_->IsFinished()) return location_reader_->ReadChunk(now, chunk);
-      const size_t size = scan_ ? scan_->ReadChunk(now, chunk) : 0;
+      const size_t size = scan_ ? scan_->ReadChunk(now, chunk.first(max_session_chunk_size_)) : 0;
       is_finished_ = !scan_ || scan_->IsFinished();
       return size;
     }
@@ -58,6 +59,7 @@ class TableSnapshotReader : public replication::SnapshotReader {
   }
 
  private:
+  const size_t max_session_chunk_size_;
   std::optional<MapVersion> unread_version_floor_;
   std::unique_ptr<replication::SnapshotReader> closure_reader_;
   std::unique_ptr<replication::SnapshotReader> address_reader_;
@@ -101,7 +103,7 @@ Time ReplicatedTable::CompactSavedRecords(Time now) {
       SaveAddressOrder(0, [&](Bytes record) { saved_records_.AppendToRewrite(now, record); });
     }
     compaction_ =
-        std::make_unique<TableSnapshotReader>(*this, context_.output, /*includes_sessions=*/false);
+        std::make_unique<TableSnapshotReader>(*this, context_, /*includes_sessions=*/false);
   }
   if (!compaction_) return kNever;
   std::array<uint8_t, replication::kMaxRecordSize> chunk;
@@ -196,7 +198,7 @@ void ReplicatedTable::RaiseVersionFloor(MapVersion version) {
 }
 
 std::unique_ptr<replication::SnapshotReader> ReplicatedTable::StartSnapshot() const {
-  return std::make_unique<TableSnapshotReader>(*this, context_.output, /*includes_sessions=*/true);
+  return std::make_unique<TableSnapshotReader>(*this, context_, /*includes_sessions=*/true);
 }
 
 uint64_t ReplicatedTable::AppendRecord(Bytes record) {

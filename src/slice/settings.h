@@ -6,6 +6,7 @@
 #include "nat/settings.h"
 #include "packet/reassembler.h"
 #include "quota/quota_manager.h"
+#include "replication/replicated_state.h"
 
 namespace shardnat::slice {
 
@@ -26,6 +27,8 @@ struct Settings {
 
   // The memory of one slice's waiting packets. One tenant can use at most half of it.
   size_t max_waiting_bytes = 8 << 20;
+  // Of a snapshot's chunk of sessions and released ports. At least nat::kMaxEncodedRecordSize.
+  size_t max_session_chunk_size = replication::kMaxRecordSize;
   // The RSTs and ICMP errors that one slice originates for one tenant.
   uint32_t max_responses_per_second = 10'000;
 };
