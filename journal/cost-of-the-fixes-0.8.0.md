@@ -17,3 +17,18 @@ A cost of about 15% is thus possible, and these runs neither show nor exclude it
 
 **The worker.** These runs say nothing. The generator offered 10% to 86% of its load, slices changed roles in four of the six, and the rates follow the vCPUs' wait. A quiet machine gave 0.7.0 84,000.
 The cost of 26 more bytes of replication for each session's end is still unknown.
+
+## On a quiet machine
+
+The same commands, on 47c36822 and 5f86d8f7. The vCPUs waited 0.3 to 8.4 s in a run.
+
+| | 0.7.0 | With the fixes |
+|---|---|---|
+| A host's CPU time for a packet at 50,000/s, us | 3.90, 4.11, 3.73 | 4.48, 4.57, 3.99 |
+| The VXLAN peer in the same runs | 3.86, 4.61, 4.20 | 3.48, 4.16, 4.35 |
+| One worker's connections/s | 85,929, 84,664, 77,065 | 83,706, 73,688, 82,545 |
+
+The worker's median is 2.5% lower, and within the range of 0.7.0. The host's is 15% higher again, and above that range, but the unchanged peer's runs spread by 30%.
+
+One profile of each build on a busy machine explains about 3%, and I found no more. The agent's main thread, which now compares devices and filters every 200 ms, went from 0.15% to 0.5% of a CPU, which is 0.07 us for a packet at this rate.
+The BPF programs went from about 17% to 19% of the receive threads' samples, though the two profiles fell on different rates. The rest is the kernel's. I changed nothing.
