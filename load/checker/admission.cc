@@ -126,10 +126,10 @@ void MeasurePacketLoss(const ObservedRun& run, const LossCauses& causes, Verdict
     if (!is_stranded && !packet.was_live) continue;
     const FlowRecord& flow = record.flows[packet.flow];
     const auto describe = [&] {
-      return fmt::format("{} packet {} at {:.3f} s (on shard-{}): {}",
+      return fmt::format("{} packet {}{} at {:.3f} s (on shard-{}): {}",
                          packet.sender == Side::kVm ? "outbound" : "inbound", packet.ordinal,
-                         ToSeconds(packet.time), run.GetOwner(flow, packet.time),
-                         run.DescribeFlow(flow));
+                         packet.is_syn ? " (SYN)" : "", ToSeconds(packet.time),
+                         run.GetOwner(flow, packet.time), run.DescribeFlow(flow));
     };
     const auto count_loss = [&](Metric metric) {
       causes.CountViolation(metric, flow, packet.time, verdict, describe);

@@ -25,8 +25,11 @@ class CheckerTest : public testing::Test {
  protected:
   CheckerTest() {
     record_.topology = {.shards = {0, 1}, .router_count = 1, .public_address_count = 2};
-    for (const int shard : {0, 1, 2})
+    for (const int shard : {0, 1, 2}) {
       record_.routes.push_back({0s, {GetShardAddress(shard)}, shard});
+      record_.slice_samples.push_back(
+          {0s, GetShardAddress(shard), shard, kNoShard, ShortName("protected")});
+    }
     // Bucket N has its home on shard N.
     record_.placements = {{{}, {GetShardAddress(0), GetShardAddress(1), GetShardAddress(2)}}};
   }
@@ -483,19 +486,27 @@ TEST_F(FailedConnectTest, CauseIsTheFirstConditionThatHeldOnTheHome) {
   EXPECT_EQ(get_cause(), "other_fault");
   record_.shard_samples = {{11'900ms, 1}, {12'100ms, 1, 0, 1, 0, ShortName("overload")}};
   EXPECT_EQ(get_cause(), "refused_overload");
-  record_.slice_samples = {{0s, GetShardAddress(1), 1, 2, ShortName("protected")}};
+  record_.slice_samples[1].buddy = 2;
   record_.shard_samples.insert(record_.shard_samples.end(), {{11'900ms, 2}, {12'300ms, 2}});
   EXPECT_EQ(get_cause(), "buddy_silent");
   record_.shard_samples[1].time = 12'300ms;
   EXPECT_EQ(get_cause(), "owner_silent");
-  record_.routes.push_back({12'050ms, {GetShardAddress(1)}, 0});
-  EXPECT_EQ(get_cause(), "owner_change");
+  record_.routes.push_back({11'050ms, {GetShardAddress(1)}, 0});
+  EXPECT_EQ(get_cause(), "routed_to_buddy");
+  record_.routes.back().time = 12'050ms;
+  EXPECT_EQ(get_cause(), "route_change");
   record_.slice_samples.push_back(
       {12'100ms, GetShardAddress(1), 0, kNoShard, ShortName("no_buddy")});
   EXPECT_EQ(get_cause(), "slice_no_buddy");
   AddEvent(Action::kCrash, {11s, 20s}, {Role::kShard, {2}, true});
   EXPECT_EQ(get_cause(), "buddy_fault");
   record_.events.back().target.indexes = {1};
+  EXPECT_EQ(get_cause(), "owner_fault");
+  record_.routes.back().time = 11'050ms;
+  EXPECT_EQ(get_cause(), "owner_fault");
+  record_.slice_samples.back().time = 11'100ms;
+  EXPECT_EQ(get_cause(), "slice_no_buddy");
+  record_.slice_samples.back().buddy = 1;
   EXPECT_EQ(get_cause(), "owner_fault");
   AddEvent(Action::kPartition, {10s, 20s}, {Role::kHost, {0}, true}, {Role::kRouter, {0}});
   EXPECT_EQ(get_cause(), "host_fault");
@@ -528,6 +539,16 @@ TEST_F(CheckerTest, LossOnMostSlicesAtOnceIsWidespread) {
   EXPECT_EQ(causes.at("unknown").total.count, 1);
 }
 
+TEST_F(CheckerTest, RepeatedSynIsStrandedLikeTheFirstButASynAckIsNot) {
+  AddEvent(Action::kCrash, {20s, 20s}, kShard0);
+  AddFlow(17s, 30s).is_established = false;
+  record_.lost_packets = {{.time = 20s, .ordinal = 3, .was_live = true, .is_syn = true}};
+  EXPECT_EQ(GetMetric(kStrandedPacketCount), 1);
+  EXPECT_EQ(GetMetric(kLostPacketCount), 0);
+  record_.lost_packets.front().sender = Side::kServer;
+  EXPECT_EQ(GetMetric(kLostPacketCount), 1);
+}
+
 TEST_F(CheckerTest, FirstPacketOfAnUnadmittedFlowIsStrandedOnlyOnItsHome) {
   AddEvent(Action::kCrash, {20s, 20s}, kShard0);
   AddRefusedFlow(20s);
@@ -537,7 +558,7 @@ TEST_F(CheckerTest, FirstPacketOfAnUnadmittedFlowIsStrandedOnlyOnItsHome) {
 
 TEST_F(CheckerTest, AdmissionAfterAFaultIsMeasuredForEachSlice) {
   AddEvent(Action::kCrash, {10s, 20s}, kShard0);
-  record_.slice_samples = {{0s, GetShardAddress(1), 1, 0, ShortName("protected")}};
+  record_.slice_samples[1].buddy = 0;
   const std::array<Micros, 3> resume_times = {10'300ms, 10'200ms, 10s};
   for (Micros start = 10s; start < 18s; start += 10ms) {
     for (const uint8_t shard : {0, 1, 2}) {

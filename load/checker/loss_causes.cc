@@ -66,18 +66,32 @@ std::string LossCauses::FindSliceCause(Ipv4Address slice, Interval interval,
   const std::vector<int> owners = run_.GetRoutes().GetOwners(slice, interval);
   std::vector<int> buddies;
   std::string_view protection;
+  // Routers send a slice's packets to its buddy while they do not reach the owner.
+  bool is_routed_to_owner = true;
   for (const int owner : owners) {
-    for (const SliceSample& state : run_.GetSlices().GetStates(slice, owner, interval)) {
+    const std::span<const SliceSample> states = run_.GetSlices().GetStates(slice, owner, interval);
+    is_routed_to_owner &=
+        !states.empty() && states.front().time <= interval.begin && states.front().IsOwned();
+    for (const SliceSample& state : states) {
       if (state.buddy != kNoShard) buddies.push_back(state.buddy);
       if (protection.empty() && !state.IsProtected()) protection = state.protection.Get();
     }
   }
+  // A failed owner is also its successor's buddy, until it is replaced.
+  const auto is_owner_fault = [&](const Fault& fault) {
+    const int former_owner = run_.GetRoutes().GetOwner(slice, fault.interval.begin);
+    return IsInEffect(run_, fault, interval) && fault.Names(Role::kShard, former_owner) &&
+           (!is_routed_to_owner || std::ranges::count(buddies, former_owner) != 0);
+  };
   const auto has_fault = [&](int shard) { return HasFault(Role::kShard, shard, interval); };
   const auto is_silent = [&](int shard) { return IsSilent(shard, interval); };
-  if (std::ranges::any_of(owners, has_fault)) return "owner_fault";
+  if (std::ranges::any_of(owners, has_fault) ||
+      std::ranges::any_of(run_.GetFaults(), is_owner_fault))
+    return "owner_fault";
   if (std::ranges::any_of(buddies, has_fault)) return "buddy_fault";
   if (!protection.empty()) return "slice_" + std::string(protection);
-  if (owners.size() > 1) return "owner_change";
+  if (owners.size() > 1) return "route_change";
+  if (!is_routed_to_owner) return "routed_to_buddy";
   if (is_silent(owners.front())) return "owner_silent";
   if (std::ranges::any_of(buddies, is_silent)) return "buddy_silent";
   if (has_session) return "";

@@ -14,7 +14,8 @@ namespace shardnat::load {
 //
 //   host_fault, owner_fault, buddy_fault   An injected fault of the flow's host or of a replica.
 //   slice_STATE                            The owner reported STATE instead of `protected`.
-//   owner_change                           The slice's route changed.
+//   route_change                           The slice's route changed.
+//   routed_to_buddy                        Its next hop did not report that it owns the slice.
 //   owner_silent, buddy_silent             The replica answered no status request for 400 ms.
 //   refused_REASON                         The flow had no session, and the owner counted refusals.
 //   other_fault                            A fault of a router, of etcd or of all shards.

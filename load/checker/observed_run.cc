@@ -147,7 +147,8 @@ bool ObservedRun::IsInFlightAtFault(const FlowRecord& flow, Micros time) const {
 bool ObservedRun::IsStranded(const LostPacket& packet) const {
   const FlowRecord& flow = record_.flows[packet.flow];
   const bool is_of_new_session = packet.time - (flow.is_udp ? kTransitMargin : 0s) < flow.admit;
-  return packet.sender == Side::kVm && (packet.is_first_data || is_of_new_session) &&
+  return packet.sender == Side::kVm &&
+         (packet.is_syn || packet.is_first_data || is_of_new_session) &&
          IsInFlightAtFault(flow, packet.time);
 }
 

@@ -66,7 +66,7 @@ class ObservedRun {
   // when that failed, or waiting there.
   bool IsInFlightAtFault(const FlowRecord& flow, Micros time) const;
   // Whether that explains the loss of `packet`, because a gateway must not replay it: it is a VM's
-  // first packet, its first data, or one of a flow's earliest datagrams.
+  // SYN, also a repeated one, its first data, or one of a flow's earliest datagrams.
   bool IsStranded(const LostPacket& packet) const;
   std::string DescribeFlow(const FlowRecord& flow) const;
 

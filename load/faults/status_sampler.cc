@@ -89,19 +89,29 @@ uint64_t CountOwnedSessions(const json& report) {
   return count;
 }
 
-// Adds a row to `record` for each owned slice whose state differs from that in `states`.
-void RecordSliceChanges(const json& report, Micros time, int shard,
-                        std::map<Ipv4Address, SliceSample>& states, RunRecord& record) {
+std::map<Ipv4Address, SliceSample> ListOwnedSlices(const json& report, Micros time, int shard) {
+  std::map<Ipv4Address, SliceSample> samples;
   for (const json& slice : report.at("slices")) {
     const auto prefix = ParseIpv4Prefix(slice.value("prefix", ""));
     if (slice.value("role", "") != "owner" || !prefix.ok()) continue;
-    SliceSample sample{time, prefix->base, shard, kNoShard,
-                       ShortName(slice.value("protection", ""))};
+    SliceSample& sample = samples[prefix->base];
+    sample = {time, prefix->base, shard, kNoShard, ShortName(slice.value("protection", ""))};
     if (const json& name = slice.at("buddy"); name.is_string()) {
       if (const auto buddy = ParseShardId(name.get<std::string>()); buddy.ok())
         sample.buddy = ToNumber(*buddy);
     }
-    const SliceSample previous = std::exchange(states[prefix->base], sample);
+  }
+  return samples;
+}
+
+// Adds a row to `record` for each slice whose state differs from that in `states`.
+void RecordSliceChanges(const json& report, Micros time, int shard,
+                        std::map<Ipv4Address, SliceSample>& states, RunRecord& record) {
+  std::map<Ipv4Address, SliceSample> samples = ListOwnedSlices(report, time, shard);
+  for (const auto& [slice, state] : states)
+    samples.try_emplace(slice, SliceSample{time, slice, shard});
+  for (const auto& [slice, sample] : samples) {
+    const SliceSample previous = std::exchange(states[slice], sample);
     if (previous.buddy != sample.buddy || previous.protection != sample.protection)
       record.slice_samples.push_back(sample);
   }

@@ -72,6 +72,7 @@ struct LostPacket {
   Side sender = Side::kVm;
   bool was_live = false;
   bool is_first_data = false;  // See Message::IsFirstData().
+  bool is_syn = false;         // Or a SYN-ACK, if `sender` is the server.
 };
 
 // A packet that reached its server with another public endpoint than the flow's first one, or long
@@ -165,8 +166,9 @@ struct SliceSample {
   Ipv4Address slice;
   int owner = 0;
   int buddy = kNoShard;
-  ShortName protection;
+  ShortName protection;  // Empty if the shard no longer owns the slice.
 
+  bool IsOwned() const { return !protection.Get().empty(); }
   bool IsProtected() const { return protection.Get() == "protected"; }
 };
 

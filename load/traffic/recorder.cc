@@ -301,9 +301,10 @@ void Recorder::RecordLoss(const Transmission& transmission) {
   // The gateway need not deliver the packets of a flow that has ended.
   if (!transmission.was_live && transmission.time >= record.end && record.IsAdmitted()) return;
   ++progress_.lost_packet_count;
-  AppendRow(&RunRecord::lost_packets,
-            LostPacket{transmission.time, transmission.flow.index, transmission.ordinal,
-                       message.sender, transmission.was_live, message.IsFirstData()});
+  AppendRow(
+      &RunRecord::lost_packets,
+      LostPacket{transmission.time, transmission.flow.index, transmission.ordinal, message.sender,
+                 transmission.was_live, message.IsFirstData(), message.kind == MessageKind::kSyn});
 }
 
 }  // namespace shardnat::load
