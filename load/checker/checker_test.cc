@@ -484,6 +484,8 @@ TEST_F(FailedConnectTest, CauseIsTheFirstConditionThatHeldOnTheHome) {
   EXPECT_EQ(get_cause(), "unknown");
   AddEvent(Action::kPause, {11s, 13s}, {Role::kRouter, {0}, true});
   EXPECT_EQ(get_cause(), "other_fault");
+  record_.slice_samples[1].has_referrals = true;
+  EXPECT_EQ(get_cause(), "possible_referral");
   record_.shard_samples = {{11'900ms, 1}, {12'100ms, 1, 0, 1, 0, ShortName("overload")}};
   EXPECT_EQ(get_cause(), "refused_overload");
   record_.slice_samples[1].buddy = 2;

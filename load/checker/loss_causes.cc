@@ -66,6 +66,7 @@ std::string LossCauses::FindSliceCause(Ipv4Address slice, Interval interval,
   const std::vector<int> owners = run_.GetRoutes().GetOwners(slice, interval);
   std::vector<int> buddies;
   std::string_view protection;
+  bool has_referrals = false;
   // Routers send a slice's packets to its buddy while they do not reach the owner.
   bool is_routed_to_owner = true;
   for (const int owner : owners) {
@@ -74,6 +75,7 @@ std::string LossCauses::FindSliceCause(Ipv4Address slice, Interval interval,
         !states.empty() && states.front().time <= interval.begin && states.front().IsOwned();
     for (const SliceSample& state : states) {
       if (state.buddy != kNoShard) buddies.push_back(state.buddy);
+      has_referrals |= state.has_referrals;
       if (protection.empty() && !state.IsProtected()) protection = state.protection.Get();
     }
   }
@@ -99,7 +101,7 @@ std::string LossCauses::FindSliceCause(Ipv4Address slice, Interval interval,
     if (sample.time > interval.begin && !sample.main_refusal.Get().empty())
       return "refused_" + std::string(sample.main_refusal.Get());
   }
-  return "";
+  return has_referrals ? "possible_referral" : "";
 }
 
 std::string LossCauses::FindFlowCause(const FlowRecord& flow, Interval interval) const {

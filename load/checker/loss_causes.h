@@ -18,6 +18,7 @@ namespace shardnat::load {
 //   routed_to_buddy                        Its next hop did not report that it owns the slice.
 //   owner_silent, buddy_silent             The replica answered no status request for 400 ms.
 //   refused_REASON                         The flow had no session, and the owner counted refusals.
+//   possible_referral                      It had none, and its home had flows on other slices.
 //   other_fault                            A fault of a router, of etcd or of all shards.
 //   generator_late                         The flow's generator was over 1 s behind its schedule.
 //   widespread_loss                        Over a quarter of the slices lost live flows' packets.

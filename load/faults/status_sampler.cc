@@ -96,6 +96,7 @@ std::map<Ipv4Address, SliceSample> ListOwnedSlices(const json& report, Micros ti
     if (slice.value("role", "") != "owner" || !prefix.ok()) continue;
     SliceSample& sample = samples[prefix->base];
     sample = {time, prefix->base, shard, kNoShard, ShortName(slice.value("protection", ""))};
+    sample.has_referrals = slice.value("referral_count", 0) > 0;
     if (const json& name = slice.at("buddy"); name.is_string()) {
       if (const auto buddy = ParseShardId(name.get<std::string>()); buddy.ok())
         sample.buddy = ToNumber(*buddy);
@@ -112,7 +113,8 @@ void RecordSliceChanges(const json& report, Micros time, int shard,
     samples.try_emplace(slice, SliceSample{time, slice, shard});
   for (const auto& [slice, sample] : samples) {
     const SliceSample previous = std::exchange(states[slice], sample);
-    if (previous.buddy != sample.buddy || previous.protection != sample.protection)
+    if (previous.buddy != sample.buddy || previous.protection != sample.protection ||
+        previous.has_referrals != sample.has_referrals)
       record.slice_samples.push_back(sample);
   }
 }

@@ -167,6 +167,7 @@ struct SliceSample {
   int owner = 0;
   int buddy = kNoShard;
   ShortName protection;  // Empty if the shard no longer owns the slice.
+  bool has_referrals = false;
 
   bool IsOwned() const { return !protection.Get().empty(); }
   bool IsProtected() const { return protection.Get() == "protected"; }
