@@ -30,7 +30,7 @@ bool IsFlowAdmittedAfterATakeover(Duration byte_time) {
 TEST(OpenFaultIssuesTest, FlowIsAdmittedDuringASlowSnapshot) {
   ASSERT_TRUE(IsFlowAdmittedAfterATakeover(/*byte_time=*/800ns));  // 10 Mbit/s.
   const bool is_admitted = IsFlowAdmittedAfterATakeover(/*byte_time=*/8us);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_admitted), "is_admitted");
+  EXPECT_TRUE(is_admitted);
 }
 
 // Expects that no reply is lost unless it was sent while the router was down.

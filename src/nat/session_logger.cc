@@ -162,8 +162,18 @@ void SessionLogger::RaiseConnectionNumber(Time now, Session& session,
                                     std::max(session.connection_number, connection_number));
   session.is_number_uncommitted = true;
   table_.PublishSession(session);
+  if (delegate_.HasPartialFollower()) LogRecord(table_.DescribeSession(now, session));
   uncommitted_numbers_.push_back(
       {LogUpdate(now, session), table_.GetId(session), session.connection_number});
+}
+
+void SessionLogger::RepeatUncommittedSessions(Time now) {
+  const auto repeat_session = [&](SessionId id) {
+    const Session& session = *table_.GetSession(id);
+    if (session.status != SessionStatus::kDeleting) LogRecord(table_.DescribeSession(now, session));
+  };
+  for (const UncommittedChange& change : uncommitted_creates_) repeat_session(change.id);
+  for (const UncommittedNumber& change : uncommitted_numbers_) repeat_session(change.id);
 }
 
 void SessionLogger::RevokeUncommittedDeletes(Time now) {

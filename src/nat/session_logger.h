@@ -55,6 +55,8 @@ class SessionLogger {
   // Logs each session again whose Delete is not committed, as an ended one. The commit makes it
   // live.
   void RevokeUncommittedDeletes(Time now);
+  // Logs each session again whose Create or connection number is not committed.
+  void RepeatUncommittedSessions(Time now);
   // Logs the current state of `session` and returns the log index.
   uint64_t LogUpdate(Time now, const Session& session);
   // The same within about kCheckpointDelay, for a change that a takeover may lose.

@@ -32,6 +32,8 @@ class SessionDelegate {
 
   // Appends `record` to the slice's log and returns its index. Called only as owner.
   virtual uint64_t AppendRecord(Bytes record) = 0;
+  // See replication::Log::HasPartialFollower().
+  virtual bool HasPartialFollower() const { return false; }
   // Precedes the Create record of a session of `vm` if `vm` has no other session.
   virtual void HandleFirstSession(VmId /*vm*/) {}
   // A commit has made `session` live. The calls with `is_new` are for the results of this owner's

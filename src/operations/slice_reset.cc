@@ -38,6 +38,17 @@ absl::Status CheckReplicaIsGone(const ClusterStatus& status, store::ReplicaId re
       "{} is running and has the slice's sessions, which a reset would lose", shard->node.name);
 }
 
+// The snapshot of a buddy that `record` marks as partial may have ended, and it then takes over.
+bool ReportsWholeTable(const ClusterStatus& status, const store::SliceRecord& record) {
+  const ShardStatus* shard = status.FindShard(record.buddy->shard);
+  if (shard == nullptr) return false;
+  return shard->node.is_unauthenticated ||
+         std::ranges::any_of(shard->node.GetField<std::vector<nlohmann::json>>("slices"),
+                             [&](const nlohmann::json& slice) {
+                               return slice.at("id") == record.id && slice.at("role") == "buddy";
+                             });
+}
+
 absl::Status MakeUnknownSliceError(Ipv4Prefix prefix) {
   return MakeInvalidArgument("no slice has the prefix {}; see `shardnat status --slices`",
                              ToString(prefix));
@@ -55,7 +66,9 @@ absl::StatusOr<ShardId> ResetSlice(OperatorClient& client, Ipv4Prefix prefix) {
       slice == status.slices.end() ? nullptr : checked->slices.Find(slice->id);
   if (record == nullptr) return MakeUnknownSliceError(prefix);
   RETURN_IF_ERROR(CheckReplicaIsGone(status, record->owner));
-  if (record->buddy.has_value()) RETURN_IF_ERROR(CheckReplicaIsGone(status, *record->buddy));
+  if (record->HasWholeBuddy() || (record->buddy && ReportsWholeTable(status, *record))) {
+    RETURN_IF_ERROR(CheckReplicaIsGone(status, *record->buddy));
+  }
   ASSIGN_OR_RETURN(const ShardId owner, ChooseOwner(status, *slice));
 
   // Resets only the record that was checked, so that a retry cannot reset the slice twice.

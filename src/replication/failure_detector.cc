@@ -107,7 +107,8 @@ void FailureDetector::HandleRecordChange(Time now) {
   record_change_time_ = now;
   is_outgoing_buddy_dismissed_ = false;
   // A write that changes the replicas can apply after the owner's failure, and proves nothing.
-  if (record_.epoch != previous.epoch || record_.buddy != previous.buddy) {
+  if (record_.epoch != previous.epoch || record_.buddy != previous.buddy ||
+      record_.is_buddy_partial != previous.is_buddy_partial) {
     contact_generation_ = previous.generation + 1;
   }
 }
@@ -121,6 +122,9 @@ bool FailureDetector::HasRestarted(store::ReplicaId replica) const {
 bool FailureDetector::AreBothReplicasLost() const {
   if (record_.removed) return false;
   if (!record_.buddy) return HasRestarted(record_.owner);
+  // Only a partial buddy itself knows that its snapshot has not ended. Otherwise it takes over.
+  if (record_.is_buddy_partial && record_.buddy == context_.self)
+    return HasRestarted(record_.owner);
   // A removed shard may never start again. If it still runs, it cannot renew its lease after the
   // reset, because the other replica has restarted.
   const auto is_gone = [&](store::ReplicaId replica) {

@@ -55,9 +55,11 @@ void Follower::HandleOffer(Time now, store::ReplicaId sender, const Offer& offer
   records_.former_replicas().HandleRecord(now, offer.record);
   if (offer.stream > last_offered_stream_) {
     last_offered_stream_ = offer.stream;
-    stream_.reset();
+    CloseStream();
     const bool can_continue = origin_ == TableOrigin::kHandedOff && record.epoch == first_epoch_;
-    if (can_continue || !offer.is_continuation) stream_.emplace(now, context_, state_, offer);
+    if (can_continue || !offer.is_continuation) {
+      stream_.emplace(now, context_, state_, offer, /*can_be_partial=*/!has_table_);
+    }
     origin_ = TableOrigin::kNone;
   }
   if (!stream_) return Send(sender.shard, Reject{offer.stream});
@@ -103,7 +105,7 @@ void Follower::HandleSegment(Time now, store::ReplicaId sender, const Segment& s
     ReportEvent(
         context_, Counter::kInvalidMessage, Event::Severity::kError, record,
         fmt::format("cannot apply the log of {}: {}", ToString(sender.shard), status.ToString()));
-    stream_.reset();
+    CloseStream();
     Send(sender.shard, Reject{segment.stream});
   }
 }
@@ -133,8 +135,14 @@ bool Follower::MayBecomeRecorded() const {
          (stream_ && !record.removed && record.buddy == last_offered_record_.buddy);
 }
 
-void Follower::DiscardTable() {
+// A partial table ends with its stream, because the acks of the next one commit Deletes at once.
+void Follower::CloseStream() {
   stream_.reset();
+  if (!has_table_) lease_end_time_ = Time::min();
+}
+
+void Follower::DiscardTable() {
+  CloseStream();
   lease_end_time_ = Time::min();
   if (has_table_) {
     state_.Clear();
@@ -155,7 +163,7 @@ std::optional<Promotion> Follower::Reconcile(Time now) {
   if (record.epoch != first_epoch_) origin_ = TableOrigin::kNone;
   if (record.owner == context_.self && !record.removed) return FindPromotion(now);
   handoff_start_ = kNever;
-  if (stream_ && stream_->id().epoch != record.epoch) stream_.reset();
+  if (stream_ && stream_->id().epoch != record.epoch) CloseStream();
   if (!records_.IsRecorded() && !MayBecomeRecorded()) DiscardTable();
   return std::nullopt;
 }
@@ -193,7 +201,8 @@ std::optional<Promotion> Follower::ResumeOwnership(Time now) {
     if (records_.CanWrite(now)) records_.SubmitForcedWrite(now);
     return std::nullopt;
   }
-  if (resumed_->resumption_count == kMaxResumptionCount && record.buddy) return std::nullopt;
+  if (resumed_->resumption_count == kMaxResumptionCount && record.HasWholeBuddy())
+    return std::nullopt;
   ReportEvent(context_, Counter::kResumption, Event::Severity::kInfo, record,
               "continues as the owner, with the table of the previous process");
   return Promotion{
@@ -266,6 +275,7 @@ uint64_t Follower::GetOfferedGeneration() const {
 
 Role Follower::GetRole() const {
   if (has_table_ && records_.IsRecorded()) return Role::kBuddy;
+  if (stream_ && stream_->IsPartial() && records_.IsRecorded()) return Role::kPartialBuddy;
   return has_table_ || stream_ ? Role::kLearner : Role::kNone;
 }
 

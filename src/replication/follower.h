@@ -81,6 +81,7 @@ class Follower {
   bool MayBecomeRecorded() const;
   Time GetHandoffDeadline() const;
   void UpdateLease();
+  void CloseStream();
   void DiscardTable();
   void Send(ShardId shard, const Message& message);
   std::optional<Promotion> FindPromotion(Time now);
@@ -97,7 +98,7 @@ class Follower {
   // Until the first stream of a later owner is accepted.
   TableOrigin origin_;
   const Epoch first_epoch_;
-  bool has_table_;
+  bool has_table_;  // A partial one does not count.
   // While the table is that of the previous process, whose sessions had other ids.
   std::optional<SavedReplica> resumed_;
   Time lease_end_time_;

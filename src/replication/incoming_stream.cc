@@ -14,12 +14,13 @@ constexpr int kPreparationTimeoutsPerAckTimeout = 8;
 }  // namespace
 
 IncomingStream::IncomingStream(Time now, Context& context, ReplicatedState& state,
-                               const Offer& offer)
+                               const Offer& offer, bool can_be_partial)
     : context_(context),
       state_(state),
       slice_(offer.record.id),
       owner_(offer.record.owner),
       id_(offer.stream),
+      can_be_partial_(can_be_partial),
       offered_generation_(offer.record.generation),
       is_staging_(!offer.is_continuation) {
   if (!is_staging_) return;
@@ -70,7 +71,7 @@ absl::Status IncomingStream::ApplyNextSegment(Time now, Bytes items, Time echoed
     RETURN_IF_ERROR(ApplyItem(now, *item));
   }
   ++next_sequence_;
-  StartDueGrant();
+  StartDueGrant(now);
   synchronized_time_ = std::max(synchronized_time_, echoed_time);
   return absl::OkStatus();
 }
@@ -83,7 +84,8 @@ absl::Status IncomingStream::ApplyItem(Time now, const Item& item) {
   if (item.kind == ItemKind::kSnapshotChunk) return state_.ApplySnapshotChunk(now, item.body);
   state_.InstallStaging(now);
   is_staging_ = false;
-  snapshot_end_position_ = next_sequence_ + 1;
+  // The owner's first grant has followed the commit of every session that only a chunk describes.
+  if (!is_activated_) snapshot_end_position_ = next_sequence_ + 1;
   --context_.incoming_snapshot_count;
   context_.counters.Add(Counter::kSnapshotInstalled);
   return absl::OkStatus();
@@ -102,11 +104,13 @@ void IncomingStream::HandleCommitNotice(Time now, const CommitNotice& notice) {
   // Twice the age covers any drift of the owner's clock.
   waiting_grant_ = {notice.grant_sequence, notice.request_time + lease,
                     std::max(notice.request_time, Time()) - 2 * age};
-  StartDueGrant();
+  StartDueGrant(now);
 }
 
-void IncomingStream::StartDueGrant() {
+void IncomingStream::StartDueGrant(Time now) {
   if (!waiting_grant_ || next_sequence_ < waiting_grant_->sequence) return;
+  if (is_staging_ && !can_be_partial_) return;
+  if (is_staging_ && !std::exchange(is_activated_, true)) state_.ActivateStaging(now);
   granted_end_time_ = std::max(granted_end_time_, waiting_grant_->end_time);
   confirmation_time_ = std::max(confirmation_time_, waiting_grant_->confirmation_time);
   waiting_grant_.reset();
@@ -130,10 +134,10 @@ Time IncomingStream::Flush(Time now) {
   for (const auto& [sequence, segment] : buffered_segments_) {
     buffered_mask |= uint64_t{1} << (sequence - next_sequence_);
   }
-  SendMessage(
-      context_, slice_, owner_.shard,
-      Ack{id_, offered_generation_, next_sequence_, buffered_mask, highest_transmission_, now,
-          health, context_.incoming_snapshot_count, context_.environment.GetTableRoom()});
+  SendMessage(context_, slice_, owner_.shard,
+              Ack{id_, offered_generation_, next_sequence_, buffered_mask, highest_transmission_,
+                  now, health, context_.incoming_snapshot_count,
+                  context_.environment.GetTableRoom(), can_be_partial_});
   acked_health_ = health;
   // An owner that has abandoned the stream answers the repeated ack with a Release.
   next_ack_time_ = now + context_.settings.ack_timeout;

@@ -9,9 +9,11 @@ namespace shardnat::replication {
 
 // The follower's end of a stream: orders the segments, applies their items to the state, and acks.
 // A snapshot goes to the staging table, so the live table is intact until the snapshot is complete.
+// If `can_be_partial`, the live table is empty, and an earlier grant activates the staging table.
 class IncomingStream {
  public:
-  IncomingStream(Time now, Context& context, ReplicatedState& state, const Offer& offer);
+  IncomingStream(Time now, Context& context, ReplicatedState& state, const Offer& offer,
+                 bool can_be_partial);
   IncomingStream(const IncomingStream&) = delete;
   IncomingStream& operator=(const IncomingStream&) = delete;
   // Discards an incomplete snapshot.
@@ -31,8 +33,10 @@ class IncomingStream {
 
   StreamId id() const { return id_; }
   store::ReplicaId owner() const { return owner_; }
-  // Whether the live table is this stream's.
+  // Whether the live table is this stream's, and whole.
   bool IsInstalled() const { return !is_staging_; }
+  // Whether the live table is this stream's, and partial.
+  bool IsPartial() const { return is_staging_ && is_activated_; }
   // Returns the end of the replica's lease, which was `previous_end_time` before the last input.
   Time GetLeaseEndTime(Time previous_end_time) const;
   // Of the last grant that has started. No later owner had acted at this time.
@@ -52,7 +56,7 @@ class IncomingStream {
     Time confirmation_time;
   };
 
-  void StartDueGrant();
+  void StartDueGrant(Time now);
   absl::Status ApplyNextSegment(Time now, Bytes items, Time echoed_time);
   absl::Status ApplyItem(Time now, const Item& item);
 
@@ -61,9 +65,11 @@ class IncomingStream {
   const SliceId slice_;
   const store::ReplicaId owner_;
   const StreamId id_;
+  const bool can_be_partial_;
 
   uint64_t offered_generation_;
   bool is_staging_;
+  bool is_activated_ = false;
   // Until then the first ack, which starts the snapshot, waits for the staging table to be ready.
   Time preparation_deadline_ = Time::min();
   uint64_t next_sequence_ = 0;

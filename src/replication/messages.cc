@@ -27,7 +27,7 @@ auto TieFields(Segment& segment) {
 auto TieFields(Ack& ack) {
   return std::tie(ack.stream, ack.offered_generation, ack.next_sequence, ack.buffered_mask,
                   ack.highest_transmission, ack.send_time, ack.health, ack.snapshot_count,
-                  ack.table_room.is_full, ack.table_room.tenants_over_share);
+                  ack.table_room.is_full, ack.table_room.tenants_over_share, ack.can_be_partial);
 }
 auto TieFields(CommitNotice& notice) {
   return std::tie(notice.stream, notice.committed_sequence, notice.grant_sequence,
@@ -55,6 +55,9 @@ class FieldWriter {
   void Write(Number number) {
     uint8_t* cursor = ReserveBytes(sizeof(Number));
     WriteField(cursor, number);
+  }
+  void Write(std::optional<bool> flag) {
+    if (flag) Write(*flag);
   }
   void Write(SliceId slice) { Write(ToNumber(slice)); }
   void Write(Health health) { Write(ToNumber(health)); }
@@ -107,6 +110,7 @@ class FieldReader {
     bytes_ = bytes_.subspan(sizeof(Number));
     return true;
   }
+  bool Read(std::optional<bool>& flag) { return bytes_.empty() || Read(flag.emplace()); }
   bool Read(SliceId& slice) {
     std::underlying_type_t<SliceId> number = 0;
     if (!Read(number)) return false;

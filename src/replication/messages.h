@@ -55,6 +55,9 @@ struct Ack {
   Health health = Health::kUnusable;
   uint32_t snapshot_count = 0;  // That the follower's worker is receiving, for all of its slices.
   TableRoom table_room{};
+  // The follower has no table but this stream's, so it cannot take over without what it acks.
+  // Release 0.7.0 does not send it.
+  std::optional<bool> can_be_partial{};
 };
 
 struct Grant {

@@ -66,7 +66,7 @@ OutgoingStream::OutgoingStream(Time now, Context& context, ReplicatedState& stat
 void OutgoingStream::Append(LogIndex index, Bytes record) {
   if (IsBroken() || phase_ == Phase::kOffering) return;
   if (!record.empty()) sender_.QueueItem({ItemKind::kRecord, record});
-  if (phase_ == Phase::kLog) sender_.MarkIndex(index);
+  if (IsMarkingIndexes()) sender_.MarkIndex(index);
   if (sender_.GetQueueLength() >= kMaxBacklogSegmentCount) phase_ = Phase::kBroken;
 }
 
@@ -77,7 +77,14 @@ void OutgoingStream::HandleAck(Time now, const Ack& ack) {
   table_room_ = ack.table_room;
   last_ack_time_ = now;
   follower_snapshot_count_ = ack.snapshot_count;
+  can_follower_be_partial_ = ack.can_be_partial.value_or(false);
+  is_installed_ |= phase_ == Phase::kLog && sender_.queued_chunk_count() == 0;
   if (phase_ == Phase::kOffering) StartSnapshot();
+}
+
+void OutgoingStream::StartEarlyAcks(LogIndex last_index) {
+  first_early_index_ = last_index;
+  sender_.MarkIndex(last_index);
 }
 
 void OutgoingStream::StartSnapshot() {
@@ -101,7 +108,7 @@ Time OutgoingStream::Flush(Time now, const store::SliceRecord& record, LogIndex 
   if (phase_ == Phase::kOffering) return deadline;
   const SnapshotLimits& limits = urgency.is_snapshot_urgent ? kUrgentLimits : kPacedLimits;
   if (now >= next_chunk_time_) QueueSnapshotChunks(now, last_index, limits);
-  if (phase_ == Phase::kLog) {
+  if (IsMarkingIndexes()) {
     if (now >= keepalive_time_) {
       sender_.MarkIndex(last_index);
       keepalive_time_ = now + context_.settings.keepalive_interval;
@@ -114,7 +121,9 @@ Time OutgoingStream::Flush(Time now, const store::SliceRecord& record, LogIndex 
 }
 
 void OutgoingStream::AnnounceCommit(LogIndex commit_index, Grant grant) {
-  if (phase_ != Phase::kLog) return;
+  if (!IsMarkingIndexes()) return;
+  // A chunk does not say which of its sessions are committed. Later ones arrive in the log first.
+  if (commit_index < first_early_index_) grant = {};
   const bool has_new_commit = sender_.AdvanceCommittedSequence(commit_index);
   if (!has_new_commit && (is_grant_current_ || grant.lease == 0s)) return;
   sender_.SendCommitNotice(grant);

@@ -42,6 +42,14 @@ class OutgoingStream {
   void HandleAck(Time now, const Ack& ack);
   void HandleReject() { phase_ = Phase::kBroken; }
 
+  // Whether the snapshot is in progress, the follower can be partial, and StartEarlyAcks() has not
+  // been called.
+  bool CanStartEarlyAcks() const {
+    return phase_ == Phase::kSnapshot && can_follower_be_partial_ && !first_early_index_;
+  }
+  // Lets acks report the log's indexes from `last_index` on, which is its end, during the snapshot.
+  void StartEarlyAcks(LogIndex last_index);
+
   // Advances the snapshot by a bounded amount and sends. `last_index` is the end of the log.
   // Returns the time of the next call.
   Time Flush(Time now, const store::SliceRecord& record, LogIndex last_index, Urgency urgency);
@@ -54,11 +62,15 @@ class OutgoingStream {
   Protection GetProtection(Time now) const;
 
   // Nothing until the follower has installed the snapshot.
-  const std::optional<Progress>& GetProgress() const { return sender_.progress(); }
+  std::optional<Progress> GetProgress() const {
+    return is_installed_ ? sender_.progress() : std::nullopt;
+  }
+  // Also counts early acks, which prove only that the follower has the records of this stream.
+  const std::optional<Progress>& GetEarlyProgress() const { return sender_.progress(); }
+  bool HasEarlyAcks() const { return first_early_index_ && !is_installed_; }
   // Whether the follower has rejected the stream or fallen too far behind for it.
   bool IsBroken() const { return phase_ == Phase::kBroken; }
-  // Whether the snapshot is incomplete and has not timed out, even if the link is down. No commit
-  // waits for such a follower.
+  // Whether the snapshot is incomplete and has not timed out, even if the link is down.
   bool IsSynchronizing(Time now) const;
   // Whether the follower would be a bad owner, because of its link or because its health is
   // below this worker's.
@@ -85,6 +97,9 @@ class OutgoingStream {
   // The number of snapshots that share the bounds of this worker or of the follower's.
   size_t GetSharingCount() const;
   bool CanQueueSnapshotChunk(const SnapshotLimits& limits) const;
+  bool IsMarkingIndexes() const {
+    return phase_ == Phase::kLog || (phase_ == Phase::kSnapshot && first_early_index_);
+  }
   void StartSnapshot();
   void EndSnapshot();
   void QueueSnapshotChunks(Time now, LogIndex last_index, const SnapshotLimits& limits);
@@ -101,6 +116,9 @@ class OutgoingStream {
   Phase phase_;
   SegmentSender sender_;
   std::unique_ptr<SnapshotReader> snapshot_;
+  bool is_installed_ = false;  // The follower has acked the snapshot's end, if there is one.
+  bool can_follower_be_partial_ = false;
+  std::optional<LogIndex> first_early_index_;
   RetransmissionTimer offer_timer_;
   Time keepalive_time_;
   bool is_grant_current_ = false;  // A lease was granted since the last keepalive.

@@ -83,7 +83,8 @@ LogIndex OwnerLog::AppendEntry(Bytes record) {
 
 void OwnerLog::HandleRecord(Time now, const store::SliceRecord& record) {
   if (record.generation != record_.generation) is_learner_proposed_ = false;
-  if (record.buddy != record_.buddy) {
+  const bool has_new_buddy = record.buddy != record_.buddy;
+  if (has_new_buddy) {
     pending_replacement_.reset();
     if (record_.buddy) {
       state_.SetStaleLease(GetStaleLease());
@@ -95,9 +96,9 @@ void OwnerLog::HandleRecord(Time now, const store::SliceRecord& record) {
     } else {
       buddy_ = record.buddy ? OpenStream(now, *record.buddy) : nullptr;
     }
-    RefreshBuddyState(now);
   }
   record_ = record;
+  if (has_new_buddy) RefreshBuddyState(now);
 }
 
 void OwnerLog::HandleAck(Time now, store::ReplicaId sender, const Ack& ack) {
@@ -122,16 +123,22 @@ void OwnerLog::HandleReject(store::ReplicaId sender, const Reject& reject) {
   }
 }
 
+std::optional<Progress> OwnerLog::GetBuddyProgress() const {
+  if (!buddy_) return std::nullopt;
+  return record_.is_buddy_partial ? buddy_->GetEarlyProgress() : buddy_->GetProgress();
+}
+
 std::optional<Progress> OwnerLog::GetQuorumProgress() const {
-  if (!buddy_ || !buddy_->GetProgress()) return std::nullopt;
+  std::optional<Progress> progress = GetBuddyProgress();
   // Either replica must be able to write the record back to a store that has lost it.
-  if (!IsRecordKnownTo(*buddy_)) return std::nullopt;
-  Progress progress = *buddy_->GetProgress();
+  if (!progress || !IsRecordKnownTo(*buddy_)) return std::nullopt;
   // A proposed learner may be the recorded buddy already. It counts from the end of its snapshot,
-  // because under load it would otherwise never catch up with the commit index.
-  if (learner_ && learner_->GetProgress()) {
-    progress.index = std::min(progress.index, learner_->GetProgress()->index);
-    progress.time = std::min(progress.time, learner_->GetProgress()->time);
+  // because under load it would otherwise never catch up with the commit index. One that was
+  // proposed as partial may have reached that end and taken over.
+  if (learner_ && (learner_->GetProgress() || is_learner_proposed_)) {
+    const Progress& learner_progress = learner_->GetEarlyProgress().value();
+    progress->index = std::min(progress->index, learner_progress.index);
+    progress->time = std::min(progress->time, learner_progress.time);
   }
   return progress;
 }
@@ -152,6 +159,7 @@ bool OwnerLog::AdvanceCommitIndex() {
 }
 
 Time OwnerLog::Flush(Time now, Grant grant) {
+  if (record_.is_buddy_partial && buddy_) StartEarlyAcks(now, *buddy_);
   const bool has_new_entry = std::exchange(flushed_index_, last_index_) != last_index_;
   if (has_new_entry) last_append_time_ = now;
   const bool is_deferrable = !std::exchange(has_urgent_entry_, false) && has_new_entry;
@@ -163,10 +171,11 @@ Time OwnerLog::Flush(Time now, Grant grant) {
     if (now >= deadline) buddy_ = OpenStream(now, buddy_->follower());
   }
   RefreshBuddyState(now);
+  const bool is_snapshot_urgent = !has_buddy_ || record_.is_buddy_partial;
   for (OutgoingStream* stream : {buddy_.get(), learner_.get()}) {
     if (stream == nullptr) continue;
     deadline = std::min(deadline, stream->Flush(now, record_, last_index_,
-                                                {.is_snapshot_urgent = !has_buddy_,
+                                                {.is_snapshot_urgent = is_snapshot_urgent,
                                                  .is_log_deferrable = is_deferrable}));
     const bool gets_lease = stream == buddy_.get() && !pending_replacement_;
     stream->AnnounceCommit(commit_index_, gets_lease ? grant : Grant());
@@ -177,6 +186,19 @@ Time OwnerLog::Flush(Time now, Grant grant) {
 void OwnerLog::StartLearner(Time now, store::ReplicaId replica) {
   SHARDNAT_CHECK(!learner_ && record_.buddy != replica);
   learner_ = OpenStream(now, replica);
+  is_partial_learner_allowed_ = false;
+}
+
+void OwnerLog::SetPartialLearnerAllowed(Time now, bool is_allowed) {
+  is_partial_learner_allowed_ = is_allowed;
+  if (is_allowed) StartEarlyAcks(now, *learner_);
+}
+
+// The first index that the follower acks follows the repetitions, and commits the originals.
+void OwnerLog::StartEarlyAcks(Time now, OutgoingStream& stream) {
+  if (!stream.CanStartEarlyAcks()) return;
+  state_.RepeatUncommittedSessions(now);
+  stream.StartEarlyAcks(last_index_);
 }
 
 void OwnerLog::DropLearner() {
@@ -188,8 +210,9 @@ void OwnerLog::DropLearner() {
 }
 
 bool OwnerLog::CanProposeLearner() const {
-  return learner_ && learner_->GetProgress() && learner_->GetProgress()->index >= commit_index_ &&
-         IsRecordKnownTo(*learner_);
+  if (!learner_ || (!learner_->GetProgress() && !is_partial_learner_allowed_)) return false;
+  const std::optional<Progress>& progress = learner_->GetEarlyProgress();
+  return progress && progress->index >= commit_index_ && IsRecordKnownTo(*learner_);
 }
 
 bool OwnerLog::PrepareReplacement(Time now) {
@@ -201,7 +224,7 @@ bool OwnerLog::PrepareReplacement(Time now) {
     state_.HandleBuddyReplacement(now);
     if (last_index_ > previous_index) pending_replacement_->revocation_index = last_index_;
   }
-  return learner_->GetProgress()->index >= pending_replacement_->revocation_index;
+  return learner_->GetEarlyProgress()->index >= pending_replacement_->revocation_index;
 }
 
 std::optional<store::ReplicaId> OwnerLog::MarkLearnerProposed(Time now) {
@@ -243,7 +266,11 @@ void OwnerLog::Close() {
 }
 
 Protection OwnerLog::GetProtection(Time now) const {
-  return buddy_ ? buddy_->GetProtection(now) : Protection::kNoBuddy;
+  if (!buddy_) return Protection::kNoBuddy;
+  const Protection protection = buddy_->GetProtection(now);
+  return protection == Protection::kProtected && record_.is_buddy_partial
+             ? Protection::kBuddySynchronizing
+             : protection;
 }
 
 std::unique_ptr<OutgoingStream> OwnerLog::OpenStream(Time now, store::ReplicaId follower,
@@ -259,8 +286,13 @@ OutgoingStream* OwnerLog::FindStream(store::ReplicaId follower) const {
 }
 
 void OwnerLog::RefreshBuddyState(Time now) {
-  has_buddy_ = GetProtection(now) == Protection::kProtected &&
-               (!is_learner_proposed_ || learner_->GetProtection(now) == Protection::kProtected);
+  const auto is_acking = [&](const OutgoingStream& stream, bool has_progress) {
+    const Protection protection = stream.GetProtection(now);
+    return protection == Protection::kProtected ||
+           (protection == Protection::kBuddySynchronizing && has_progress);
+  };
+  has_buddy_ = buddy_ && is_acking(*buddy_, GetBuddyProgress().has_value()) &&
+               (!is_learner_proposed_ || is_acking(*learner_, /*has_progress=*/true));
   // Late commits arrive in a burst, which overstates the buddy's rate. See CanAdmit().
   if (!has_buddy_) older_commit_sample_ = newer_commit_sample_ = last_index_;
 }

@@ -22,6 +22,9 @@ class OwnerLog final : public Log {
   void AppendDeferrable(absl::FunctionRef<void()> append) override;
   LogIndex GetCommitIndex() const override { return commit_index_; }
   bool HasBuddy() const override { return has_buddy_ && !is_closing_; }
+  bool HasPartialFollower() const override {
+    return (buddy_ && buddy_->HasEarlyAcks()) || (learner_ && learner_->HasEarlyAcks());
+  }
   bool HasTableRoom(TenantId tenant) const override;
   bool CanAdmit() const override;
   Time GetConfirmationTime() const override { return confirmation_time_; }
@@ -46,8 +49,10 @@ class OwnerLog final : public Log {
   void StartLearner(Time now, store::ReplicaId replica);
   // The learner must not have been proposed.
   void DropLearner();
-  // Whether the learner holds everything that is committed, and keeps it until it knows the
-  // outcome.
+  // Whether the learner may be proposed before the end of its snapshot, if it can be partial.
+  void SetPartialLearnerAllowed(Time now, bool is_allowed);
+  // Whether the learner holds everything that is committed, or its snapshot will deliver the rest
+  // and that is allowed. It keeps its table until it knows the outcome.
   bool CanProposeLearner() const;
   // Requires CanProposeLearner(). Until the learner is dropped or recorded, treats the buddy as
   // replaced: its lease is not renewed, and no session that it may translate is deleted. Returns
@@ -95,6 +100,9 @@ class OwnerLog final : public Log {
   }
   // What the acks of all replicas that the record names, or may come to name, prove together.
   std::optional<Progress> GetQuorumProgress() const;
+  // Of the buddy's acks that count, which are early ones too while it is recorded as partial.
+  std::optional<Progress> GetBuddyProgress() const;
+  void StartEarlyAcks(Time now, OutgoingStream& stream);
   std::unique_ptr<OutgoingStream> OpenStream(Time now, store::ReplicaId follower,
                                              bool is_continuation = false);
   OutgoingStream* FindStream(store::ReplicaId follower) const;
@@ -124,6 +132,7 @@ class OwnerLog final : public Log {
   LogIndex older_commit_sample_ = 0;
   LogIndex newer_commit_sample_ = 0;
   Time sample_time_ = Time::min();
+  bool is_partial_learner_allowed_ = false;
   bool is_learner_proposed_ = false;
   bool names_outgoing_buddy_ = false;  // Of that proposal.
   bool has_buddy_ = false;

@@ -18,6 +18,8 @@ constexpr int kProofsPerTimeout = 3;
 constexpr Duration kImpairmentTimeout = 300ms;
 // For how long a shard that must leave looks for a successor that is as healthy as the owner.
 constexpr Duration kHealthySuccessorTimeout = 1s;
+// A shorter snapshot delays admission less than the second write for a partial buddy would.
+constexpr Duration kMinPartialSnapshotDuration = 10ms;
 
 bool IsFailure(Protection protection) {
   return protection != Protection::kProtected && protection != Protection::kBuddySynchronizing;
@@ -52,6 +54,7 @@ void Reconfigurer::HandleNewBuddy(Time now) {
   const store::SliceRecord& record = records_.record();
   const Protection protection = log_.GetProtection(now);
   std::string detail = fmt::format("the buddy is now {}", ToString(record.buddy->shard));
+  if (record.is_buddy_partial) detail += " (partial)";
   if (const OutgoingStream* learner = log_.learner()) {
     detail +=
         fmt::format(", after {:.1f} ms as learner", ToMilliseconds(now - learner->start_time()));
@@ -71,6 +74,7 @@ void Reconfigurer::HandleNewBuddy(Time now) {
   impaired_since_ = kNever;
   search_start_ = kNever;
   lease_update_time_ = kNever;
+  has_buddy_rejected_snapshot_ = false;
   HandleClusterChange();
 }
 
@@ -98,6 +102,7 @@ bool Reconfigurer::ShouldYieldToBuddy(Time now) {
                              context_.environment.GetHealth() == Health::kUnusable);
   unhealthy_since_ = is_unhealthy ? std::min(unhealthy_since_, now) : kNever;
   cut_off_since_ = context_.environment.IsCutOff() ? std::min(cut_off_since_, now) : kNever;
+  if (records_.record().is_buddy_partial) return false;
   // A swap during the buddy's snapshot starts another one, whose load can cause the next swap.
   if (!is_unhealthy || (!buddy->GetProgress() && cut_off_since_ == kNever)) return false;
   // The buddy's health must be recent, because it may have failed in the same way since.
@@ -145,6 +150,8 @@ Time Reconfigurer::ReconfigureReplicas(Time now) {
   // It would replace the buddy that is about to get the slice, and need be no healthier than this
   // worker.
   if (unhealthy_since_ != kNever && !(failback_target && may_be_saturated)) preferred_buddy.reset();
+  const bool is_buddy_partial = records_.record().is_buddy_partial;
+  if (is_buddy_partial && reason != Reason::kFailed) preferred_buddy.reset();
 
   if (log_.learner() != nullptr) DriveLearner(now, reason, preferred_buddy);
   const bool should_hand_off = log_.learner() == nullptr && ShouldHandOff(now, failback_target);
@@ -161,8 +168,10 @@ Time Reconfigurer::ReconfigureReplicas(Time now) {
     if (replacement) log_.StartLearner(now, *replacement);
     const Duration step = context_.settings.candidate_timeout;
     return now + step - (now - search_start_) % step;
-  } else {
+  } else if (!is_buddy_partial) {
     UpdateRecordedLeases(now);
+  } else if (log_.buddy()->GetProgress() && records_.CanWrite(now)) {
+    records_.SubmitWholeBuddy(now);
   }
   return now + context_.settings.keepalive_interval;
 }
@@ -206,6 +215,7 @@ Reconfigurer::Reason Reconfigurer::AssessBuddy(Time now) {
       (!log_.HasBuddy() && !log_.buddy()->acked_generation())) {
     return Reason::kFailed;
   }
+  if (records_.record().is_buddy_partial) return Reason::kNone;
   const bool is_impaired = log_.buddy()->IsImpaired();
   // A shard that was unhealthy only under load recovers before it is replaced as the buddy.
   if (impaired_since_ == kNever && log_.buddy()->IsLessHealthy()) {
@@ -241,11 +251,25 @@ BuddySelector::Requirement Reconfigurer::GetRequirement(Time now, Reason reason)
                                                      : 2 * context_.settings.ack_timeout};
 }
 
+// Until the snapshot ends, this worker has the only copy that can take over. So a whole buddy that
+// still has a link stays, and so does any whole buddy of a worker that may itself be failing.
+bool Reconfigurer::MayRecordPartialBuddy(Time now, Reason reason) const {
+  if (reason != Reason::kFailed || log_.buddy() == nullptr || !records_.CanRecordPartialBuddy() ||
+      now < log_.learner()->start_time() + kMinPartialSnapshotDuration) {
+    return false;
+  }
+  const Protection protection = log_.GetProtection(now);
+  return records_.record().is_buddy_partial ||
+         (IsFailure(protection) && protection != Protection::kBuddySlow &&
+          context_.environment.GetHealth() != Health::kUnusable);
+}
+
 void Reconfigurer::DriveLearner(Time now, Reason reason,
                                 std::optional<store::ReplicaId> preferred_buddy) {
   const OutgoingStream& learner = *log_.learner();
+  log_.SetPartialLearnerAllowed(now, MayRecordPartialBuddy(now, reason));
   // If this machine's links flap, a snapshot that started again after each outage might never end.
-  if (reason != Reason::kFailed && learner.IsSynchronizing(now) &&
+  if (reason != Reason::kFailed && learner.IsSynchronizing(now) && !log_.is_learner_proposed() &&
       (IsFailure(learner.GetProtection(now)) || unhealthy_since_ != kNever)) {
     return;
   }
@@ -277,7 +301,8 @@ void Reconfigurer::DriveLearner(Time now, Reason reason,
     } else if (is_new_proposal && !records_.HasRecentAnswer(now)) {
       records_.RequestRead();
     } else if (records_.CanWrite(now) && log_.PrepareReplacement(now)) {
-      records_.SubmitReplaceBuddy(now, learner.follower(), log_.MarkLearnerProposed(now));
+      records_.SubmitReplaceBuddy(now, learner.follower(), log_.MarkLearnerProposed(now),
+                                  /*is_partial=*/!learner.GetProgress());
     }
   } else if (log_.is_learner_proposed()) {
     // No read can show that the proposal will never apply.

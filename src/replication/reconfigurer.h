@@ -15,6 +15,9 @@ namespace shardnat::replication {
 // A replica that is less healthy than the other for 300 ms loses its role. A shard that must leave
 // accepts an impaired successor after 1 s. If both replicas are unusable, the owner looks for a
 // third shard.
+//
+// A buddy that cannot be reached is replaced before the end of the learner's snapshot, so that
+// admission resumes. Every other change then waits until that partial buddy is whole.
 class Reconfigurer {
  public:
   Reconfigurer(Context& context, RecordClient& records, OwnerLog& log, PeerHistory& history);
@@ -43,6 +46,7 @@ class Reconfigurer {
   bool HasFailed(Time now, const OutgoingStream& stream) const;
   Reason AssessBuddy(Time now);
   BuddySelector::Requirement GetRequirement(Time now, Reason reason) const;
+  bool MayRecordPartialBuddy(Time now, Reason reason) const;
   void DriveLearner(Time now, Reason reason, std::optional<store::ReplicaId> preferred_buddy);
   bool ShouldHandOff(Time now, std::optional<store::ReplicaId> failback_target) const;
   bool ShouldYieldToBuddy(Time now);

@@ -12,6 +12,7 @@ store::SliceRecord MakeSwappedRecord(store::SliceRecord record) {
   ++record.generation;
   ++record.epoch;
   std::swap(record.owner, record.buddy.value());
+  record.is_buddy_partial = false;
   record.outgoing_buddy.reset();
   return record;
 }
@@ -163,7 +164,9 @@ bool RecordClient::HasRecentProbeAnswer(Time now) const {
 void RecordClient::SubmitSwap(Time now) { SubmitSuccessor(now, MakeSwappedRecord(record_)); }
 
 void RecordClient::SubmitReplaceBuddy(Time now, store::ReplicaId buddy,
-                                      std::optional<store::ReplicaId> outgoing_buddy) {
+                                      std::optional<store::ReplicaId> outgoing_buddy,
+                                      bool is_partial) {
+  SHARDNAT_CHECK(!is_partial || (!outgoing_buddy && CanRecordPartialBuddy()));
   store::SliceRecord next = record_;
   // The learner's snapshot has ended any earlier lease of its own.
   std::erase_if(next.former_replicas, [&](const store::FormerReplica& entry) {
@@ -176,7 +179,14 @@ void RecordClient::SubmitReplaceBuddy(Time now, store::ReplicaId buddy,
   }
   next.lease = GetOwnLease();
   next.buddy = buddy;
+  next.is_buddy_partial = is_partial;
   next.outgoing_buddy = outgoing_buddy;
+  SubmitSuccessor(now, next);
+}
+
+void RecordClient::SubmitWholeBuddy(Time now) {
+  store::SliceRecord next = record_;
+  next.is_buddy_partial = false;
   SubmitSuccessor(now, next);
 }
 

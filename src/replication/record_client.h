@@ -57,7 +57,9 @@ class RecordClient {
   // again. Each also removes the former replicas whose leases have ended.
   void SubmitSwap(Time now);
   void SubmitReplaceBuddy(Time now, store::ReplicaId buddy,
-                          std::optional<store::ReplicaId> outgoing_buddy);
+                          std::optional<store::ReplicaId> outgoing_buddy, bool is_partial = false);
+  // Records that the partial buddy has installed its snapshot.
+  void SubmitWholeBuddy(Time now);
   void SubmitReset(Time now);
   // Changes no replica. No earlier write can apply afterwards.
   void SubmitForcedWrite(Time now);
@@ -68,6 +70,10 @@ class RecordClient {
   // acted on record() upholds it.
   bool Supersedes(const store::SliceRecord& other) const;
 
+  // Whether the record has room for the replaced buddy and a partial one as former replicas.
+  bool CanRecordPartialBuddy() const {
+    return record_.former_replicas.size() + 2 <= store::kMaxFormerReplicaCount;
+  }
   // Whether SubmitForcedWrite() would record a longer lease.
   bool CanRaiseLease() const;
 

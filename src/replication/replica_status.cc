@@ -6,7 +6,7 @@ namespace shardnat::replication {
 
 std::string_view GetName(Role role) {
   static constexpr auto kNames =
-      std::to_array<std::string_view>({"none", "learner", "buddy", "owner"});
+      std::to_array<std::string_view>({"none", "learner", "partial_buddy", "buddy", "owner"});
   return kNames.at(ToNumber(role));
 }
 

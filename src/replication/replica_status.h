@@ -10,7 +10,8 @@
 
 namespace shardnat::replication {
 
-enum class Role : uint8_t { kNone, kLearner, kBuddy, kOwner };
+// A partial buddy translates the sessions that it has received so far, and cannot take over.
+enum class Role : uint8_t { kNone, kLearner, kPartialBuddy, kBuddy, kOwner };
 
 // Whether both replicas are alive and in sync, as the owner sees it, or why they are not.
 enum class Protection : uint8_t {

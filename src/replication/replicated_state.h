@@ -54,11 +54,16 @@ class Log {
   virtual void AppendDeferrable(absl::FunctionRef<void()> append) { append(); }
 
   // Every replica that the slice record names, or may come to name, holds the log up to this index.
+  // A partial buddy may still await the snapshot's chunks for what preceded its stream.
   virtual LogIndex GetCommitIndex() const = 0;
 
-  // Whether a synchronized buddy is answering, so that a commit can be expected in one round trip.
-  // False while a handoff flushes the log.
+  // Whether a synchronized or partial buddy is answering, so that a commit can be expected in one
+  // round trip. False while a handoff flushes the log.
   virtual bool HasBuddy() const = 0;
+
+  // Whether a commit may rest on a follower that lacks older sessions. A record that gives such a
+  // session to a new connection must then describe all of it.
+  virtual bool HasPartialFollower() const { return false; }
 
   // Whether to create sessions: HasBuddy(), and the unacked backlog is short. It is false for some
   // hundred milliseconds after a failure, so a first packet should wait for it before it is
@@ -129,6 +134,11 @@ class ReplicatedState {
   // Both calls also precede the proposal of the replacement.
   virtual void HandleBuddyReplacement(Time /*now*/) {}
 
+  // Log::HasPartialFollower() has become true for another follower, which lacks the earlier
+  // records. The state must append again each session that an uncommitted record gives to a
+  // connection.
+  virtual void RepeatUncommittedSessions(Time now) = 0;
+
   // At most two readers exist at once, and none outlives the ownership.
   virtual std::unique_ptr<SnapshotReader> StartSnapshot() = 0;
 
@@ -162,8 +172,12 @@ class ReplicatedState {
   // False while chunks would be slow to apply. The state then prepares the table in each iteration.
   virtual bool IsStagingReady() const { return true; }
   virtual absl::Status ApplySnapshotChunk(Time now, Bytes chunk) = 0;
+  // Makes the incomplete staging table the live table too, in place of an empty one. It is partial:
+  // it translates its sessions, proves the absence of none, and is not kept for the next process.
+  virtual void ActivateStaging(Time now) = 0;
   // Replaces the live table with the staging table.
   virtual void InstallStaging(Time now) = 0;
+  // After ActivateStaging(), the live table is then empty.
   virtual void DiscardStaging() = 0;
 
   // Empties the live table. There is no staging table.

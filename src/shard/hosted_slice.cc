@@ -25,6 +25,10 @@ bool IsFragment(const SliceInput& input) {
          packet::ParsePacket(input.bytes).kind == packet::PacketKind::kFragment;
 }
 
+bool IsBuddy(replication::Role role) {
+  return role == replication::Role::kBuddy || role == replication::Role::kPartialBuddy;
+}
+
 nat::Direction GetDirection(const SliceInput& input) {
   return input.kind == Kind::kOutboundPacket ? nat::Direction::kOutbound : nat::Direction::kInbound;
 }
@@ -242,7 +246,7 @@ bool HostedSlice::TryTranslateWithoutOwner(const SliceInput& input) {
   // Packets wait for a takeover for as long as that leaves the held ones time to arrive.
   const Duration takeover_timeout = context_.config.link.max_packet_age * 2 / 3;
   if (owner_silent_since_ > now - takeover_timeout || input.kind == Kind::kMessage ||
-      replica_.GetRole() != replication::Role::kBuddy || now >= replica_.GetTranslationEndTime()) {
+      !IsBuddy(replica_.GetRole()) || now >= replica_.GetTranslationEndTime()) {
     return false;
   }
   packet_buffer_.assign(input.bytes.begin(), input.bytes.end());
@@ -309,7 +313,7 @@ Time HostedSlice::ReleaseHeldInput() {
 Time HostedSlice::RunTimers(InputState input_state) {
   const Time now = context_.now;
   const auto [role, disposition] = timer_duties_ = GetDuties();
-  const bool is_owner_silent = role == replication::Role::kBuddy && FindOwnerLink() == nullptr;
+  const bool is_owner_silent = IsBuddy(role) && FindOwnerLink() == nullptr;
   owner_silent_since_ = is_owner_silent ? std::min(owner_silent_since_, now) : kNever;
   if (disposition == Disposition::kTranslate ||
       (disposition == Disposition::kRelay && role == replication::Role::kBuddy &&

@@ -69,6 +69,8 @@ bool TryTranslateAsBuddy(Time now, SliceContext& context, ReplicatedTable& table
   if (nat::IsTtlExpired(packet.view)) return false;
   const nat::Session* session = packet.IsOutbound() ? table.sessions().FindByFlow(packet.GetFlow())
                                                     : table.sessions().FindByReply(packet.view);
+  // A partial table may lack the session, or the referral that leads to it.
+  if (session == nullptr && table.IsPartial()) return false;
   if (packet.IsOutbound() && emitter.TryDropCopy(packet, session)) return true;
   if (session == nullptr) {
     const std::optional<PacketHeader> header = PlanRelay(context, table, packet);

@@ -19,8 +19,8 @@ void FastSlice::PrepareChange(ReplicatedTable& table, bool is_owner) {
   PublishLeaseEnd(Time::min());
   SaveCommitTime(nat::kUnknownCommitTime);
   header_.table.Store(table.holds_slice() ? table.sessions().table_id() : 0);
+  if (!table.IsPartial()) table.sessions().ReserveCapacity(0);
   if (std::exchange(table_, &table) != &table) {
-    table.sessions().ReserveCapacity(0);
     slice_writer_.ActivateTable(table.sessions().table_id(), /*is_complete=*/false);
   }
   if (activity_puller_) activity_puller_->AbandonLastReport();
@@ -51,7 +51,7 @@ uint16_t FastSlice::AllocateIpId(Ipv4Address public_address, Ipv4Address remote_
 void FastSlice::SetLease(Time end_time, bool ip_id_parity) {
   ip_id_parity_ = ip_id_parity;
   slice_writer_.SetIpIdParity(ip_id_parity);
-  slice_writer_.SetComplete(!table_->closure().NeedsUnmatchedPackets());
+  slice_writer_.SetComplete(!table_->IsPartial() && !table_->closure().NeedsUnmatchedPackets());
   PublishLeaseEnd(end_time);
 }
 

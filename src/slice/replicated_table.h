@@ -53,6 +53,9 @@ class ReplicatedTable : private nat::SessionDelegate {
   // Whether it has all of the slice's committed state, so that the next process must restore it.
   bool holds_slice() const { return holds_slice_; }
   void SetHoldsSlice() { holds_slice_ = true; }
+  // Whether it translates before it holds the slice, so that a session's absence proves nothing.
+  bool IsPartial() const { return is_activated_ && !holds_slice_; }
+  void SetActivated() { is_activated_ = true; }
   // Fills the empty table with that of the previous process.
   absl::Status Restore(Time now, const nat::SavedTable& saved);
   // Keeps `record` for the next process, unless it is one of the session table's.
@@ -83,6 +86,7 @@ class ReplicatedTable : private nat::SessionDelegate {
   void SaveAddressOrder(size_t first_index, absl::FunctionRef<void(Bytes)> save);
   absl::Status ApplyToPart(Time now, Bytes bytes, replication::RecordPosition position);
   uint64_t AppendRecord(Bytes record) override;
+  bool HasPartialFollower() const override { return log_->HasPartialFollower(); }
   void HandleFirstSession(VmId vm) override;
   void HandleSessionConfirmed(Time now, nat::Session& session, bool is_new) override {
     observer_->HandleSessionConfirmed(now, session, is_new);
@@ -101,6 +105,7 @@ class ReplicatedTable : private nat::SessionDelegate {
   AddressTable addresses_{context_.id, nat_.table()};
   MapVersion version_floor_ = 0;
   bool holds_slice_ = false;
+  bool is_activated_ = false;
   std::unique_ptr<replication::SnapshotReader> compaction_;
   bool has_early_address_ = false;  // In a snapshot, a session has preceded its prefix.
   replication::Log* log_ = nullptr;

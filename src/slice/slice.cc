@@ -82,8 +82,8 @@ Time Slice::ReleaseRetiredMemory(Time now) {
 }
 
 Time Slice::PopulateStagingMemory(Time now) {
-  if (!staging_table_ || IsStagingReady()) return kNever;
-  staging_table_->sessions().PopulateMemoryStep();
+  if (!is_staging_ || IsStagingReady()) return kNever;
+  GetStreamTable().sessions().PopulateMemoryStep();
   return now;
 }
 
@@ -145,7 +145,7 @@ bool Slice::FinishBatch(Time now) {
 }
 
 bool Slice::NeedsPoll() const {
-  return staging_table_ || (ownership_ && ownership_->queues().HasOtherWaiters());
+  return is_staging_ || (ownership_ && ownership_->queues().HasOtherWaiters());
 }
 
 void Slice::PrefetchTenant(TenantId tenant) const {
@@ -324,25 +324,38 @@ void Slice::StopOwning(Time now) {
 }
 
 absl::Status Slice::ApplyRecord(Time now, Bytes record, replication::RecordPosition position) {
-  return (staging_table_ ? staging_table_ : table_)->ApplyRecord(now, record, position);
+  return GetStreamTable().ApplyRecord(now, record, position);
 }
 
 void Slice::HandleAppliedCommit(Time /*now*/, replication::RecordPosition position) {
-  (staging_table_ ? staging_table_ : table_)->nat().applier().CommitAppliedRecords(position);
+  GetStreamTable().nat().applier().CommitAppliedRecords(position);
 }
 
-void Slice::StartStaging(Time now) { staging_table_ = CreateTable(now); }
+void Slice::StartStaging(Time now) {
+  is_staging_ = true;
+  staging_table_ = CreateTable(now);
+}
 
 absl::Status Slice::ApplySnapshotChunk(Time now, Bytes chunk) {
-  return staging_table_->ApplyRecord(now, chunk, /*position=*/0);
+  return GetStreamTable().ApplyRecord(now, chunk, /*position=*/0);
 }
 
-void Slice::InstallStaging(Time /*now*/) {
-  staging_table_->SetHoldsSlice();
+void Slice::ActivateStaging(Time /*now*/) {
+  staging_table_->SetActivated();
   ReplaceTable(std::move(staging_table_));
 }
 
-void Slice::DiscardStaging() { RetireTable(std::move(staging_table_)); }
+void Slice::InstallStaging(Time /*now*/) {
+  is_staging_ = false;
+  GetStreamTable().SetHoldsSlice();
+  if (staging_table_) return ReplaceTable(std::move(staging_table_));
+  fast_slice_.PrepareChange(*table_, /*is_owner=*/false);
+}
+
+void Slice::DiscardStaging() {
+  is_staging_ = false;
+  staging_table_ ? RetireTable(std::move(staging_table_)) : Clear();
+}
 
 void Slice::Clear() { ReplaceTable(CreateTable(last_poll_time_)); }
 

@@ -108,17 +108,21 @@ class Slice final : public replication::ReplicatedState {
   void HandleBuddyReplacement(Time now) override {
     table_->nat().logger().RevokeUncommittedDeletes(now);
   }
+  void RepeatUncommittedSessions(Time now) override {
+    table_->nat().logger().RepeatUncommittedSessions(now);
+  }
   std::unique_ptr<replication::SnapshotReader> StartSnapshot() override;
   bool AppendDeferredRecords(Time now) override;
   void StopOwning(Time now) override;
   absl::Status ApplyRecord(Time now, Bytes record, replication::RecordPosition position) override;
   void HandleAppliedCommit(Time now, replication::RecordPosition position) override;
   void PrefetchRecords(std::span<const Bytes> records) const override {
-    (staging_table_ ? staging_table_ : table_)->PrefetchRecords(records);
+    GetStreamTable().PrefetchRecords(records);
   }
   void StartStaging(Time now) override;
-  bool IsStagingReady() const override { return staging_table_->sessions().IsPopulated(); }
+  bool IsStagingReady() const override { return GetStreamTable().sessions().IsPopulated(); }
   absl::Status ApplySnapshotChunk(Time now, Bytes chunk) override;
+  void ActivateStaging(Time now) override;
   void InstallStaging(Time now) override;
   void DiscardStaging() override;
   void Clear() override;
@@ -127,6 +131,8 @@ class Slice final : public replication::ReplicatedState {
 
  private:
   std::unique_ptr<ReplicatedTable> CreateTable(Time now);
+  // The table to which the owner's records and chunks apply.
+  ReplicatedTable& GetStreamTable() const { return staging_table_ ? *staging_table_ : *table_; }
   // Destroying a full table takes milliseconds, so Poll() frees a retired one in steps.
   void RetireTable(std::unique_ptr<ReplicatedTable> table);
   void ReplaceTable(std::unique_ptr<ReplicatedTable> table);
@@ -144,7 +150,8 @@ class Slice final : public replication::ReplicatedState {
   TenantTable tenants_;
   Time last_poll_time_;
   std::unique_ptr<ReplicatedTable> table_;
-  std::unique_ptr<ReplicatedTable> staging_table_;  // Null unless a snapshot is arriving.
+  bool is_staging_ = false;                         // A snapshot is arriving.
+  std::unique_ptr<ReplicatedTable> staging_table_;  // Meanwhile, unless it has become `table_`.
   // The table before `table_`, while the owner may still need its last activity report.
   std::unique_ptr<ReplicatedTable> previous_table_;
   Time replacement_time_;

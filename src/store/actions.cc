@@ -426,7 +426,9 @@ absl::StatusOr<Transaction> PlanSliceReset(const ClusterState& state, SliceId sl
   const ReplicaId owner{new_owner, registration->incarnation};
   Transaction transaction;
   // A replica that the record names is not gone: an earlier attempt has applied.
-  if (record->owner == owner || record->buddy == owner) return transaction;
+  if (record->owner == owner || (record->buddy == owner && record->HasWholeBuddy())) {
+    return transaction;
+  }
   AddCompareAndSwap(transaction, MakeResetRecord(*record, owner), record->revision);
   return transaction;
 }

@@ -134,7 +134,7 @@ Transaction::Write EncodeRecord(const SliceRecord& record) {
   message.set_generation(record.generation);
   message.set_epoch(record.epoch);
   EncodeReplica(record.owner, *message.mutable_owner());
-  if (record.buddy) EncodeReplica(*record.buddy, *message.mutable_buddy());
+  if (record.HasWholeBuddy()) EncodeReplica(*record.buddy, *message.mutable_buddy());
   if (record.outgoing_buddy)
     EncodeReplica(*record.outgoing_buddy, *message.mutable_outgoing_buddy());
   message.set_initial_epoch(record.initial_epoch);
@@ -144,12 +144,17 @@ Transaction::Write EncodeRecord(const SliceRecord& record) {
   message.set_unused_addresses(record.has_unused_addresses);
   message.set_kind(static_cast<proto::Slice::Kind>(record.kind));
   message.set_lease_ms(record.lease / 1ms);
-  for (const FormerReplica& former : record.former_replicas) {
+  const auto add_former_replica = [&](const FormerReplica& former) {
     proto::Slice::FormerReplica& entry = *message.add_former_replicas();
     entry.set_slice(ToNumber(former.slice));
     EncodeReplica(former.replica, *entry.mutable_replica());
     entry.set_generation(former.generation);
     entry.set_lease_ms(former.lease / 1ms);
+  };
+  for (const FormerReplica& former : record.former_replicas) add_former_replica(former);
+  if (record.buddy && record.is_buddy_partial) {  // See records.proto.
+    EncodeReplica(*record.buddy, *message.mutable_outgoing_buddy());
+    add_former_replica({record.id, *record.buddy, record.generation, record.lease});
   }
   return MakeWrite(GetSliceKey(record.id), message.SerializeAsString());
 }
@@ -180,6 +185,12 @@ absl::StatusOr<SliceRecord> DecodeSliceRecord(const KeyValue& entry) {
     record.former_replicas.push_back({static_cast<SliceId>(former.slice()),
                                       DecodeReplica(former.replica()), former.generation(),
                                       former.lease_ms() * 1ms});
+  }
+  if (!record.buddy && !record.former_replicas.empty() &&
+      record.former_replicas.back().replica == record.outgoing_buddy) {
+    std::swap(record.buddy, record.outgoing_buddy);
+    record.is_buddy_partial = true;
+    record.former_replicas.pop_back();
   }
   return record;
 }

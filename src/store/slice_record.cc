@@ -46,6 +46,7 @@ SliceRecord MakeResetRecord(const SliceRecord& previous, ReplicaId owner) {
   record.has_unused_addresses = false;
   record.owner = owner;
   record.buddy.reset();
+  record.is_buddy_partial = false;
   record.outgoing_buddy.reset();
   return record;
 }

@@ -45,6 +45,7 @@ inline constexpr size_t kMaxFormerReplicaCount = 16;
 // Names the replicas that hold every session of a slice. It changes only by compare-and-swap.
 struct SliceRecord {
   bool IsGroup() const { return kind != SliceKind::kNative; }
+  bool HasWholeBuddy() const { return buddy && !is_buddy_partial; }
 
   SliceId id{};
   Ipv4Prefix prefix;       // Of a group, the first block, which also names it.
@@ -55,6 +56,9 @@ struct SliceRecord {
   Epoch epoch = 0;
   ReplicaId owner;
   std::optional<ReplicaId> buddy;  // Absent from a creation or reset until the first replace_buddy.
+  // Every commit needs `buddy`, but it may still lack sessions that are older than its snapshot.
+  // Such a record has no `outgoing_buddy`, and fewer than kMaxFormerReplicaCount former replicas.
+  bool is_buddy_partial = false;
   // The working buddy that this generation has replaced. The owner may go on renewing its lease
   // with that buddy until either knows this record, so `buddy` takes over only after that.
   std::optional<ReplicaId> outgoing_buddy;

@@ -11,6 +11,7 @@ namespace {
 
 // A key is padded to about the size of a session.
 constexpr size_t kEntrySize = 64;
+constexpr size_t kRepetitionFlagOffset = sizeof(KeySetState::Key);
 
 class KeyReader final : public SnapshotReader {
  public:
@@ -61,6 +62,15 @@ void KeySetState::HandleCommit(Time /*now*/, LogIndex commit_index) {
   }
 }
 
+void KeySetState::RepeatUncommittedSessions(Time /*now*/) {
+  for (const Insertion& insertion : uncommitted_) {
+    std::array<uint8_t, kEntrySize> record{};
+    Store64(record.data(), insertion.key);
+    record[kRepetitionFlagOffset] = 1;
+    log_->Append(record);
+  }
+}
+
 std::unique_ptr<SnapshotReader> KeySetState::StartSnapshot() {
   SHARDNAT_CHECK(log_ != nullptr);
   return std::make_unique<KeyReader>(keys_);
@@ -75,10 +85,9 @@ absl::Status KeySetState::ApplyRecord(Time /*now*/, Bytes record, RecordPosition
   }
   // A second delivery of a record would be a fault of the stream.
   const Key key = Load64(record.data());
-  if (IsStaging()) SHARDNAT_CHECK(staging_keys_->insert(key).second);
-  if (IsStaging()) return absl::OkStatus();
-  SHARDNAT_CHECK(keys_.insert(key).second);
-  applied_positions_[key] = position;
+  const bool is_new = (IsStaging() ? *staging_keys_ : keys_).insert(key).second;
+  SHARDNAT_CHECK(is_new || record[kRepetitionFlagOffset] != 0);
+  if (is_new && !IsStaging()) applied_positions_[key] = position;
   return absl::OkStatus();
 }
 

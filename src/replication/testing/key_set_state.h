@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/check.h"
 #include "replication/replicated_state.h"
 
 namespace shardnat::replication {
@@ -35,6 +36,7 @@ class KeySetState final : public ReplicatedState {
   void StartOwning(Time now, Epoch epoch, OwnershipCause cause, Log& log) override;
   void HandleCommit(Time now, LogIndex commit_index) override;
   void SetStaleLease(StaleLease lease) override { stale_lease_ = lease; }
+  void RepeatUncommittedSessions(Time now) override;
   std::unique_ptr<SnapshotReader> StartSnapshot() override;
   bool AppendDeferredRecords(Time /*now*/) override { return !has_deferred_records_; }
   void StopOwning(Time now) override;
@@ -42,6 +44,7 @@ class KeySetState final : public ReplicatedState {
   void HandleAppliedCommit(Time now, RecordPosition position) override;
   void StartStaging(Time now) override;
   absl::Status ApplySnapshotChunk(Time now, Bytes chunk) override;
+  void ActivateStaging(Time /*now*/) override { SHARDNAT_CHECK(IsStaging() && keys_.empty()); }
   void InstallStaging(Time now) override;
   void DiscardStaging() override;
   void Clear() override;
@@ -56,6 +59,7 @@ class KeySetState final : public ReplicatedState {
   // Whether a follower with a lease would use `key`.
   bool IsUsable(Key key) const { return keys_.contains(key) && !applied_positions_.contains(key); }
   bool IsStaging() const { return staging_keys_.has_value(); }
+  bool IsStaged(Key key) const { return IsStaging() && staging_keys_->contains(key); }
   // Null unless this is the owner's state.
   Log* log() const { return log_; }
   StaleLease stale_lease() const { return stale_lease_; }

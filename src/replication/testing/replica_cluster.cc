@@ -357,6 +357,10 @@ void ReplicaCluster::CheckRecordedReplicas() {
     if (!process) continue;
     const store::ReplicaId id = process->context.self;
     if (id != checked_record_.owner && id != checked_record_.buddy) continue;
+    if (id == checked_record_.buddy && checked_record_.is_buddy_partial &&
+        !(process->replica && process->replica->GetRole() == Role::kBuddy)) {
+      continue;  // It cannot take over.
+    }
     const std::set<KeySetState::Key>& keys = process->state.keys();
     const auto is_held = [&](KeySetState::Key key) { return keys.contains(key); };
     const bool has_shrunk = std::exchange(process->checked_key_count, keys.size()) > keys.size();
