@@ -3,10 +3,11 @@
  *
  * Checked after every step:
  *   1. Both replicas in the slice record hold every session that has translated a packet, until
- *      the latest owner deletes it.
+ *      the latest owner deletes it. A partial buddy is exempt until it has the whole table.
  *   2. No two shards, owners or buddies, can translate the port for different flows.
  *   3. No shard can translate a session whose Delete is committed, after which its tuple may get
  *      another port. A session that another VM's packet has displaced is exempt.
+ *   4. The recorded buddy, partial or not, has received each session before its Create is committed.
  *
  * The lease is longer than the port quarantine, so an ordinary quarantine waits for no lease.
  *
@@ -29,10 +30,11 @@
 #define ENDS          8
 #define RETURNS       16
 #define DISMISSALS    32
+#define PARTIALS      64
 #ifndef FEATURES
 #define FEATURES RETURNS
 #endif
-#define HAS(feature) ((FEATURES) & feature)
+#define HAS(feature) (((FEATURES) & feature) != 0)
 
 #ifndef MAX_REVISION
 #define MAX_REVISION 3 /* Writes to the slice record. */
@@ -82,6 +84,17 @@
 #define WITHHOLD_DISPLACED_PORT 36 /* Another VM's packet deletes at once, but frees no port. */
 #define REOPEN_WAITS            37 /* A reset slice opens only without former replicas. */
 #define OLD_TABLE_WAITS_AGAIN   38 /* The owner in between may have missed a session's end. */
+#define PARTIAL_NEVER_OWNS      39 /* A takeover or a handoff needs a whole table. */
+#define PARTIAL_HAS_NO_TABLE    40 /* Acks during a snapshot count only from a shard without one. */
+#define PARTIAL_GETS_PENDING    41 /* They count only once the uncommitted sessions are logged again, */
+#define PARTIAL_GETS_UNCONFIRMED 42 /* also those of an earlier ownership or process. */
+#define PARTIAL_JOINS_QUORUM    43 /* COMMIT_NEEDS_LEARNER also holds for a partial learner. */
+#define PARTIAL_LEASE_WAITS     44 /* It gets a lease only once those sessions are committed. */
+#define PARTIAL_KEEPS_PENDING   45 /* A chunk does not commit a session that the log has created. */
+#define PARTIAL_ENDS_WITH_STREAM 46 /* A new stream discards the partial table and its lease. */
+#define PARTIAL_IS_NOT_SAVED    47 /* So does a restart. */
+#define PARTIAL_UNTIL_END       48 /* The record says so until the snapshot's end is acked. */
+#define PARTIAL_IS_LISTED       49 /* To release 0.7.0 it is a former replica. A reset lists it too. */
 
 #ifndef OMITTED_RULE
 #define OMITTED_RULE 0
@@ -104,7 +117,8 @@ mtype = { FREE, CREATING, APPLIED, ACTIVE, ENDED, DELETING, UNCONFIRMED, QUARANT
 
 typedef Record {
   byte revision; byte epoch = 1; byte owner = 0; byte buddy = 1; byte outgoing = NOBODY;
-  byte former /* The set of former replicas. */
+  byte former; /* The set of former replicas. */
+  bool is_partial
 };
 
 typedef Shard {
@@ -120,6 +134,11 @@ typedef Shard {
   bool has_returned;     /* Only without RETURN_IS_CURRENT. */
   byte table_epoch;      /* The epoch of the log that filled the table. */
 
+  byte stream = NOBODY;  /* The owner whose unfinished snapshot this shard receives. */
+  bool is_early;         /* That owner counts the stream's acks. */
+  bool covers_port;      /* The stream has a chunk, a Create or a Delete of the port. */
+  bool may_get_lease;    /* That owner has committed an index since it started to count them. */
+
   byte acks;             /* As owner: the set of shards that have acked the whole log. */
   byte learner = NOBODY;
   bool preparing;        /* As owner: the buddy counts as replaced. It precedes `replacing`. */
@@ -132,19 +151,24 @@ typedef Shard {
 Record record;                /* In etcd. */
 byte proposed_buddy = NOBODY; /* A replace_buddy in flight that is based on the current revision. */
 byte proposed_outgoing = NOBODY;
+bool is_proposal_partial;
 Shard shard[SHARD_COUNT];
+byte whole_tables = 3; /* The set of shards that have one. Without PARTIALS, it is not used. */
 
 /* History, for the invariants only. */
 byte flow_count;
 byte translated_flows;
 byte ended_flows;
 byte deleted_flows; /* Their Delete is committed. */
+byte receivers;     /* The set of shards that have received the newest flow. Only with PARTIALS. */
 byte serving_epoch = 1; /* The highest epoch that its owner has read. */
 
-hidden byte i, j, peer;
+hidden byte i, j, k, peer;
 
 #define IS_OWNER(s) (!shard[s].crashed && shard[s].view.owner == s)
 #define IS_GONE(s)  (s >= SHARD_COUNT || shard[s].crashed)
+#define IS_WHOLE(s) (!HAS(PARTIALS) || (whole_tables & BIT(s)))
+#define IS_PENDING(s) (shard[s].port == CREATING || shard[s].port == UNCONFIRMED)
 #define IS_WRITABLE (record.revision < MAX_REVISION)
 
 /* Whether shard f accepts the log of shard s. */
@@ -155,7 +179,8 @@ hidden byte i, j, peer;
 #define HAS_ACK(s, f) (shard[s].acks & BIT(f))
 #define IS_ACKED(s)                                                                         \
   ((HAS_ACK(s, shard[s].view.buddy) || (shard[s].replacing && !RULE(COMMIT_NEEDS_OLD_BUDDY))) && \
-   (HAS_ACK(s, shard[s].learner) || !shard[s].replacing || !RULE(COMMIT_NEEDS_LEARNER)))
+   (HAS_ACK(s, shard[s].learner) || !shard[s].replacing || !RULE(COMMIT_NEEDS_LEARNER) || \
+    (!IS_WHOLE(shard[s].learner) && !RULE(PARTIAL_JOINS_QUORUM))))
 
 #define IS_SERVING(s) (shard[s].has_lease || (IS_OWNER(s) && !RULE(TRANSLATE_NEEDS_LEASE)))
 #define TRANSLATES(s)                                                                       \
@@ -177,7 +202,8 @@ inline check_invariants() {
     :: else
     fi
   }
-  assert(HOLDS_LIVE_FLOWS(record.owner) && HOLDS_LIVE_FLOWS(record.buddy))
+  assert(HOLDS_LIVE_FLOWS(record.owner));
+  assert(HOLDS_LIVE_FLOWS(record.buddy) || (record.is_partial && !IS_WHOLE(record.buddy)))
 }
 
 #define ACTION(guard, effect) d_step { guard -> effect; renew_leases(); inform_buddies(); check_invariants() }
@@ -217,8 +243,12 @@ inline inform_buddies() {
           shard[peer].flow == shard[i].flow -> shard[peer].port = ACTIVE
        :: else
        fi;
+       shard[peer].may_get_lease =
+         shard[peer].may_get_lease || (shard[peer].is_early && IS_ACKED(i) && !IS_PENDING(i));
        if
        :: (!HAS_ACK(i, peer) && RULE(GRANT_IN_LOG_ORDER)) ||
+          (!IS_WHOLE(peer) && (shard[peer].stream != i ||
+                               (!shard[peer].may_get_lease && RULE(PARTIAL_LEASE_WAITS)))) ||
           (shard[i].preparing && RULE(STOP_GRANTING))
        :: else ->
           set_lease(peer, shard[peer].has_lease || shard[i].has_lease)
@@ -253,8 +283,13 @@ inline keep_session(s, condition) {
 
 /* ---- The log ---- */
 
+/* Unlike an Update, a Create or a Delete applies to a table that lacks the port so far. */
+inline cover_port(s) {
+  for (k : 0 .. SHARD_COUNT - 1) { shard[k].covers_port = shard[k].covers_port || shard[k].stream == s }
+}
+
 inline log_create(s) {
-  flow_count++;
+  flow_count++; receivers = HAS(PARTIALS) << s; cover_port(s);
   shard[s].port = CREATING; shard[s].flow = flow_count; shard[s].acks = 0;
   keep_session(s, shard[s].preparing && RULE(KEEP_AFTER_REPLACEMENT))
 }
@@ -268,7 +303,7 @@ inline end_flow(s, status) {
   fi
 }
 
-inline log_delete(s) { end_flow(s, DELETING) }
+inline log_delete(s) { end_flow(s, DELETING); cover_port(s) }
 
 /* The session keeps its port for one lease at most, whichever replicas are replaced meanwhile. */
 inline log_end(s) { shard[s].waits_one_lease = true; end_flow(s, ENDED) }
@@ -276,7 +311,13 @@ inline log_end(s) { shard[s].waits_one_lease = true; end_flow(s, ENDED) }
 inline displace(s) {
   shard[s].waits_one_lease = IS_HELD(s) && RULE(WITHHOLD_DISPLACED_PORT);
   shard[s].is_displaced = true;
-  end_flow(s, DELETING)
+  log_delete(s)
+}
+
+inline commit_create(s) {
+  assert(!HAS(PARTIALS) || record.owner != s || (translated_flows & BIT(shard[s].flow)) ||
+         (receivers & BIT(record.buddy)));
+  shard[s].port = ACTIVE
 }
 
 inline commit_delete(s) {
@@ -285,22 +326,31 @@ inline commit_delete(s) {
   shard[s].port = QUARANTINED
 }
 
-/* Shard f applies the log of s, or installs its snapshot. */
+inline copy_port(s, f) {
+  free_port(f);
+  if
+  :: shard[s].port == DELETING -> shard[f].port = QUARANTINED
+  :: else -> shard[f].port = (IS_PENDING(s) -> APPLIED : shard[s].port); shard[f].flow = shard[s].flow
+  fi;
+  shard[f].waits_one_lease = shard[s].waits_one_lease;
+  receivers = receivers | (HAS(PARTIALS) && shard[f].flow == flow_count && flow_count > 0) << f
+}
+
+inline close_stream(f) {
+  shard[f].stream = NOBODY; shard[f].is_early = false; shard[f].covers_port = false;
+  shard[f].may_get_lease = false
+}
+
+/* Shard f applies the log of s, or the end of its snapshot. */
 inline copy_table(s, f) {
   shard[f].table_epoch = shard[s].view.epoch;
   if
   :: f == shard[s].learner && RULE(SNAPSHOT_ENDS_LEASE) -> set_lease(f, false)
   :: else
   fi;
-  free_port(f);
-  if
-  :: shard[s].port == DELETING -> shard[f].port = QUARANTINED
-  :: else ->
-     shard[f].port =
-       (shard[s].port == CREATING || shard[s].port == UNCONFIRMED -> APPLIED : shard[s].port);
-     shard[f].flow = shard[s].flow
-  fi;
-  shard[f].waits_one_lease = shard[s].waits_one_lease
+  copy_port(s, f);
+  close_stream(f);
+  whole_tables = whole_tables | HAS(PARTIALS) << f
 }
 
 inline receive_ack(s, f) { shard[s].acks = shard[s].acks | BIT(f) }
@@ -313,10 +363,72 @@ inline replicate(s, f) {
   fi
 }
 
+/* ---- A snapshot whose acks count before its end ---- */
+
+/* Release 0.7.0 never counts or sends such acks, so it takes none of these actions. */
+inline open_stream(s, f) {
+  close_stream(f);
+  shard[f].stream = s; shard[f].table_epoch = shard[s].view.epoch;
+  shard[s].acks = shard[s].acks & ~BIT(f);
+  if
+  :: !IS_WHOLE(f) && RULE(PARTIAL_ENDS_WITH_STREAM) -> lose_table(f)
+  :: else
+  fi
+}
+
+/* The follower keeps its partial table and its lease. */
+inline close_streams(s, kept) {
+  for (k : 0 .. SHARD_COUNT - 1) {
+    if
+    :: shard[k].stream == s && k != kept -> close_stream(k)
+    :: else
+    fi
+  }
+}
+
+inline start_early_acks(s, f) {
+  shard[f].is_early = true;
+  shard[f].covers_port = shard[f].covers_port ||
+                         (shard[s].port == CREATING && RULE(PARTIAL_GETS_PENDING)) ||
+                         (shard[s].port == UNCONFIRMED && RULE(PARTIAL_GETS_UNCONFIRMED))
+}
+
+/* A record leaves a session from a chunk committed. A shard with a whole table only stages. */
+inline apply_records(s, f) {
+  if
+  :: IS_WHOLE(f) -> receivers = receivers | BIT(f)
+  :: !IS_WHOLE(f) && shard[f].covers_port &&
+     !(IS_PENDING(s) && shard[f].port == ACTIVE && shard[f].flow == shard[s].flow) -> copy_port(s, f)
+  :: else
+  fi
+}
+
+/* A chunk follows all earlier records, and does not say whether its session is committed. */
+inline apply_chunk(s, f) {
+  j = shard[f].covers_port && RULE(PARTIAL_KEEPS_PENDING);
+  shard[f].covers_port = true;
+  apply_records(s, f);
+  shard[f].port = (shard[f].port == APPLIED && !j -> ACTIVE : shard[f].port)
+}
+
+#define IS_STREAMING(s, f) (HAS(PARTIALS) && IS_OWNER(s) && FOLLOWS(f, s) && shard[f].stream == s)
+inline send_snapshot(s, f) {
+  if
+  :: ACTION(HAS(PARTIALS) && IS_OWNER(s) && FOLLOWS(f, s) &&
+            (!IS_WHOLE(f) || !RULE(PARTIAL_HAS_NO_TABLE)), open_stream(s, f))
+  :: ACTION(IS_STREAMING(s, f) && !shard[f].is_early, start_early_acks(s, f))
+  :: ACTION(IS_STREAMING(s, f) && !IS_WHOLE(f), apply_chunk(s, f))
+  :: ACTION(IS_STREAMING(s, f) && shard[f].is_early && !HAS_ACK(s, f),
+            apply_records(s, f); receive_ack(s, f))
+  :: ACTION(IS_STREAMING(s, f), copy_table(s, f))
+  fi
+}
+
 /* ---- The slice record ---- */
 
 inline write_record() {
-  record.revision++; record.outgoing = NOBODY; proposed_buddy = NOBODY; proposed_outgoing = NOBODY
+  record.revision++; record.outgoing = NOBODY; proposed_buddy = NOBODY; proposed_outgoing = NOBODY;
+  is_proposal_partial = false
 }
 
 inline list_former_replica(f, condition) {
@@ -326,6 +438,7 @@ inline list_former_replica(f, condition) {
 inline apply_replacement() {
   list_former_replica(record.buddy, RULE(LIST_REPLACED_BUDDY));
   record.former = record.former & ~BIT(proposed_buddy);
+  record.is_partial = is_proposal_partial;
   i = proposed_outgoing; record.buddy = proposed_buddy; write_record(); record.outgoing = i
 }
 
@@ -342,7 +455,7 @@ inline unlist(s, f) {
 
 inline apply_swap() {
   i = record.owner; record.owner = record.buddy; record.buddy = i;
-  record.epoch++;
+  record.epoch++; record.is_partial = false;
   write_record()
 }
 
@@ -367,20 +480,27 @@ inline end_process(s) {
 /* A reboot, or the next process's XDP program. */
 inline lose_table(s) { set_lease(s, false); free_port(s) }
 
+inline remove_buddy() {
+  j = (record.is_partial -> RULE(PARTIAL_IS_LISTED) : RULE(RESET_LISTS_REPLICAS));
+  list_former_replica(record.buddy, j);
+  record.buddy = NOBODY; record.is_partial = false
+}
+
 /* Elsewhere a crash looks like an endless pause, so only this action needs to model it. */
 inline apply_reset(s) {
   for (i : 0 .. SHARD_COUNT - 1) {
     if
-    :: (i == record.owner || i == record.buddy) && RULE(RESET_NEEDS_PROOF) -> end_process(i)
+    :: (i == record.owner || (i == record.buddy && !record.is_partial)) && RULE(RESET_NEEDS_PROOF) ->
+       end_process(i)
     :: else
     fi
   }
   ended_flows = ended_flows | translated_flows;
   list_former_replica(record.owner, RULE(RESET_LISTS_REPLICAS));
-  list_former_replica(record.buddy, RULE(RESET_LISTS_REPLICAS));
-  lose_table(s);
+  remove_buddy();
+  lose_table(s); close_stream(s); whole_tables = whole_tables | HAS(PARTIALS) << s;
   record.former = record.former & ~BIT(s);
-  record.owner = s; record.buddy = NOBODY; record.epoch++;
+  record.owner = s; record.epoch++;
   write_record();
   read_record(s);
   shard[s].port = CLOSED
@@ -390,7 +510,7 @@ inline prepare_replacement(s) {
   shard[s].preparing = true;
   keep_session(s, RULE(KEEP_AFTER_REPLACEMENT));
   if
-  :: shard[s].port == DELETING && RULE(REVOKE_DELETES) -> unconfirm(s); shard[s].acks = 0
+  :: shard[s].port == DELETING && RULE(REVOKE_DELETES) -> unconfirm(s); shard[s].acks = 0; cover_port(s)
   :: else
   fi
 }
@@ -400,12 +520,14 @@ inline propose_buddy(s, is_planned) {
   if
   :: shard[s].view.revision == record.revision ->
      proposed_buddy = shard[s].learner;
+     is_proposal_partial = !IS_WHOLE(proposed_buddy) || shard[proposed_buddy].stream == s;
      proposed_outgoing = (is_planned -> shard[s].view.buddy : NOBODY)
   :: else
   fi
 }
 
 inline drop_learner(s) {
+  close_streams(s, shard[s].view.buddy);
   shard[s].acks = shard[s].acks & BIT(shard[s].view.buddy);
   shard[s].learner = NOBODY; shard[s].preparing = false; shard[s].replacing = false;
   shard[s].names_outgoing = false; shard[s].has_waited = false
@@ -453,6 +575,11 @@ inline read_record(s) {
 /* The next process has the table and the lease, but no stream and no ack. */
 inline restart(s) {
   if
+  :: !IS_WHOLE(s) && RULE(PARTIAL_IS_NOT_SAVED) -> lose_table(s)
+  :: else -> whole_tables = whole_tables | HAS(PARTIALS) << s
+  fi;
+  close_stream(s); close_streams(s, NOBODY);
+  if
   :: (shard[s].flow == 0 -> !RULE(RESTART_KEEPS_RELEASE) : !RULE(RESTART_KEEPS_TABLE)) ->
      free_port(s)
   :: else
@@ -474,6 +601,12 @@ inline restart(s) {
   shard[s].names_outgoing = false; shard[s].has_waited = false
 }
 
+/* Release 0.7.0 reads a record with a partial buddy as one without a buddy. It commits nothing under
+ * that record, so its first write can be part of the same step. */
+inline downgrade_owner(s) {
+  restart(s); remove_buddy(); write_record(); read_record(s)
+}
+
 /* Each way in which the owner s learns that the former replica f has no lease. */
 #define IS_LISTED(s, f) (IS_OWNER(s) && (shard[s].view.former & BIT(f)))
 inline end_former_lease(s, f) {
@@ -492,7 +625,11 @@ active proctype Etcd() {
 end:
   do
   /* A takeover or a handoff, at any moment and for no reason. */
-  :: ACTION(IS_WRITABLE && MAY_SWAP && record.buddy != NOBODY && HAS_PAIR_ENDED, apply_swap())
+  :: ACTION(IS_WRITABLE && MAY_SWAP && record.buddy != NOBODY && HAS_PAIR_ENDED &&
+            (IS_WHOLE(record.buddy) || !RULE(PARTIAL_NEVER_OWNS)), apply_swap())
+  /* This write changes no replica either. */
+  :: ACTION(record.is_partial && (IS_WHOLE(record.buddy) || !RULE(PARTIAL_UNTIL_END)),
+            record.is_partial = false)
   :: ACTION(IS_WRITABLE && proposed_buddy != NOBODY, apply_replacement())
   :: ACTION(!IS_GONE(record.outgoing) && !HAS_PAIR_ENDED,
             shard[record.outgoing].dismissal = record.revision)
@@ -509,7 +646,10 @@ end:
 
 #define MAY_PROPOSE                                                                   \
   (SELF.learner != NOBODY && !SELF.replacing && SELF.preparing && \
-   (HAS_ACK(ID, SELF.learner) || !RULE(LEARNER_CATCHES_UP)))
+   (HAS_ACK(ID, SELF.learner) || !RULE(LEARNER_CATCHES_UP) || LACKS_ONLY_CREATE(SELF.learner)))
+/* The learner needs only the committed records. Only PARTIAL_LEASE_WAITS depends on the difference. */
+#define LACKS_ONLY_CREATE(f) \
+  (HAS(PARTIALS) && SELF.port == CREATING && IS_WHOLE(f) && shard[f].port == FREE)
 
 active [SHARD_COUNT] proctype ShardProcess() {
 end:
@@ -523,7 +663,9 @@ end:
   :: ACTION(HAS(DISPLACEMENTS) && IS_OWNER(ID) && SELF.port == ACTIVE, displace(ID))
   :: replicate(ID, SELF.view.buddy)
   :: replicate(ID, SELF.learner)
-  :: ACTION(IS_ACKED(ID) && (SELF.port == CREATING || SELF.port == UNCONFIRMED), SELF.port = ACTIVE)
+  :: send_snapshot(ID, SELF.view.buddy)
+  :: send_snapshot(ID, SELF.learner)
+  :: ACTION(IS_ACKED(ID) && IS_PENDING(ID), commit_create(ID))
   :: ACTION(IS_ACKED(ID) && SELF.port == DELETING, commit_delete(ID))
   :: ACTION(IS_OWNER(ID) && SELF.port == QUARANTINED && !SELF.waits_one_lease, free_port(ID))
   :: ACTION(SELF.waits_one_lease, wait_one_lease(); SELF.waits_one_lease = false)
@@ -552,9 +694,17 @@ end:
 
   /* A restart, learning of a change, and recovering from the loss of both replicas. */
   :: ACTION(HAS(RESTARTS), restart(ID))
+  :: ACTION(HAS(RESTARTS) && IS_WRITABLE && record.is_partial && record.owner == ID, downgrade_owner(ID))
   :: ACTION(SELF.view.revision < record.revision && (IS_OWNER(ID) || record.owner == ID),
             read_record(ID))
-  :: ACTION(HAS(RESETS) && IS_WRITABLE && MAY_SWAP && ID == 2 && record.owner < 2 && record.buddy < 2,
-            apply_reset(ID))
+  :: ACTION(HAS(RESETS) && IS_WRITABLE && MAY_SWAP && ID == 2 && record.owner < 2 && record.buddy < 2 &&
+            !HAS(PARTIALS), apply_reset(ID))
+  :: ACTION(HAS(RESETS) && IS_WRITABLE && record.is_partial && ID == 1 && record.owner != ID &&
+            record.buddy != ID, apply_reset(ID))
+
+  /* A replica discards its table once no record can name it. */
+  :: ACTION(HAS(PARTIALS) && ID != record.owner && ID != record.buddy && ID != proposed_buddy &&
+            !IS_OWNER(ID) && shard[record.owner].learner != ID,
+            lose_table(ID); close_stream(ID); whole_tables = whole_tables & ~BIT(ID))
   od
 }
