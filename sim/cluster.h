@@ -93,6 +93,7 @@ class Cluster final : public Gateway, private host::VmPacketSink, private Packet
   // Defined in cluster_status.cc. The first two return nothing unless `shard` runs that replica.
   const slice::Slice* FindSlice(Node shard, SliceId slice) const;
   std::optional<replication::ReplicaStatus> GetReplicaStatus(Node shard, SliceId slice) const;
+  Worker& GetSliceWorker(Node shard, SliceId slice) const;
   std::vector<slice::SessionInfo> ListSessions(Node shard, SliceId slice,
                                                const slice::SessionFilter& filter = {}) const;
   bool IsProtected(SliceId slice) const;
@@ -141,7 +142,6 @@ class Cluster final : public Gateway, private host::VmPacketSink, private Packet
   void StartRouter(Node node, Machine& machine);
   void WriteVmRecord(const tunnel::AttachmentToken& token, bool is_detached);
 
-  Worker& GetSliceWorker(Node shard, SliceId slice) const;
   const shard::HostedSlice* FindHostedSlice(Node shard, SliceId slice) const;
   bool IsReady(Node node) const;
   CounterMap ReadCounters(Node node) const;

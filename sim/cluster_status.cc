@@ -86,7 +86,7 @@ bool Cluster::IsResponsive(Node node) const {
 
 bool Cluster::IsProtected(SliceId slice) const {
   const store::SliceRecord* record = store_.state()->slices.Find(slice);
-  if (record == nullptr || !record->buddy) return false;
+  if (record == nullptr || !record->HasWholeBuddy()) return false;
   for (const store::ReplicaId& replica : {record->owner, *record->buddy}) {
     if (!IsRunning(replica) || GetSliceWorker(Node::Shard(replica.shard), slice).IsPaused()) {
       return false;

@@ -33,6 +33,7 @@ void ReplicaChecker::ObserveStore(const store::ClusterState& state) {
                                          record.epoch, ToNumber(id)));
     }
     if (!IsNewer(record, slice.record)) continue;
+    partial_buddy_checker_.ObserveRecord(slice.record, record);
     slice.record = record;
     DetectFlapping(slice);
     DetectLoss(slice);
@@ -70,11 +71,14 @@ void ReplicaChecker::DetectFlapping(SliceState& slice) {
 }
 
 void ReplicaChecker::DetectLoss(SliceState& slice) {
-  const bool is_lost = !slice.record.removed && GetRunningReplicas(slice.record).empty();
+  const bool is_lost = !slice.record.removed && GetWholeReplicas(slice.record).empty();
   if (std::exchange(slice.is_lost, is_lost) || !is_lost) return;
   world_.WriteTrace(TraceLevel::kEvents, "both replicas of slice {} are lost",
                     ToNumber(slice.record.id));
   ++world_.counters()["double_losses"];
+  if (partial_buddy_checker_.IsBuddyIncomplete(slice.record)) {
+    ++world_.counters()["partial_buddies.lost_owner"];
+  }
   LoseFlows(slice);
 }
 
@@ -94,6 +98,14 @@ std::vector<Node> ReplicaChecker::GetRunningReplicas(const store::SliceRecord& r
   return replicas;
 }
 
+std::vector<Node> ReplicaChecker::GetWholeReplicas(const store::SliceRecord& record) const {
+  std::vector<Node> replicas = GetRunningReplicas(record);
+  if (partial_buddy_checker_.IsBuddyIncomplete(record)) {
+    std::erase(replicas, Node::Shard(record.buddy->shard));
+  }
+  return replicas;
+}
+
 bool ReplicaChecker::IsKnownToAReplica(const store::SliceRecord& record) const {
   return std::ranges::any_of(GetRunningReplicas(record), [&](Node shard) {
     const auto status = cluster_.GetReplicaStatus(shard, record.id);
@@ -104,7 +116,7 @@ bool ReplicaChecker::IsKnownToAReplica(const store::SliceRecord& record) const {
 bool ReplicaChecker::HoldsLastReplica(Node node) const {
   return std::any_of(slices_.begin(), slices_.end(), [&](const auto& entry) {
     const store::SliceRecord& record = entry.second.record;
-    return !record.removed && GetRunningReplicas(record) == std::vector{node};
+    return !record.removed && GetWholeReplicas(record) == std::vector{node};
   });
 }
 
@@ -146,7 +158,10 @@ void ReplicaChecker::CheckReplicasHoldFlow(const SliceState& slice, const Flow& 
   if (!flow.IsLive(world_.now()) || !slice.HasEndpointOf(flow)) return;
   const store::SliceRecord& record = slice.record;
   CheckNoLeaseCoversAnotherFlow(record.id, flow);
-  for (const Node shard : GetRunningReplicas(record)) {
+  if (partial_buddy_checker_.IsBuddyIncomplete(record)) {
+    partial_buddy_checker_.CheckFlow(record, flow);
+  }
+  for (const Node shard : GetWholeReplicas(record)) {
     const auto sessions =
         cluster_.ListSessions(shard, record.id, {.public_endpoint = flow.public_endpoint});
     if (!sessions.empty() && sessions.front().flow == flow.key) continue;

@@ -6,19 +6,21 @@
 
 #include "sim/cluster.h"
 #include "sim/lost_flow_checker.h"
+#include "sim/partial_buddy_checker.h"
 #include "sim/traffic.h"
 
 namespace shardnat::sim {
 
 // Checks the invariants behind the promises by reading the shards' tables, which finds a defect
 // even if no crash follows to expose it:
-//   - Both replicas in a slice record hold the session of every live flow (P1, P4).
+//   - Both replicas in a slice record hold the session of every live flow (P1, P4). Until its
+//     snapshot ends, a PartialBuddyChecker checks a partial buddy instead.
 //   - No replica with a lease, in any role, may translate a live flow's endpoint for another flow
 //   (P2).
 //   - No flow has sessions on two slices.
 //   - The store never accepts two different owners for one epoch, and no record flaps.
 //   - No two shards can commit as the owner of one epoch.
-// It also tells `traffic` when both replicas of a slice are gone, and runs a LostFlowChecker.
+// It also tells `traffic` when no recorded replica has a whole table, and runs a LostFlowChecker.
 class ReplicaChecker {
  public:
   ReplicaChecker(World& world, const Cluster& cluster, Traffic& traffic)
@@ -53,6 +55,8 @@ class ReplicaChecker {
   };
 
   std::vector<Node> GetRunningReplicas(const store::SliceRecord& record) const;
+  // The running replicas, without a partial buddy whose snapshot has not ended.
+  std::vector<Node> GetWholeReplicas(const store::SliceRecord& record) const;
   bool IsKnownToAReplica(const store::SliceRecord& record) const;
   void DetectFlapping(SliceState& slice);
   void DetectLoss(SliceState& slice);
@@ -65,6 +69,7 @@ class ReplicaChecker {
   const Cluster& cluster_;
   Traffic& traffic_;
   LostFlowChecker lost_flow_checker_{world_};
+  PartialBuddyChecker partial_buddy_checker_{world_, cluster_};
   std::map<SliceId, SliceState> slices_;
   bool is_repairing_store_ = false;
 };

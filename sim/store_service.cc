@@ -17,10 +17,11 @@ std::string FormatEntry(const store::KeyValue& entry, const store::ClusterState&
   if (entry.key == store::kMapKey) return fmt::format("map v{}", placement::GetVersion(state.map));
   if (!entry.key.starts_with(store::kSliceKeyPrefix)) return entry.key;
   const store::SliceRecord record = store::DecodeSliceRecord(entry).value();
-  return fmt::format(
-      "slice {} {} generation {} epoch {} owner {} buddy {}{}", ToNumber(record.id),
-      ToString(record.prefix), record.generation, record.epoch, FormatReplica(record.owner),
-      record.buddy ? FormatReplica(*record.buddy) : "none", record.removed ? " removed" : "");
+  return fmt::format("slice {} {} generation {} epoch {} owner {} buddy {}{}{}",
+                     ToNumber(record.id), ToString(record.prefix), record.generation, record.epoch,
+                     FormatReplica(record.owner),
+                     record.buddy ? FormatReplica(*record.buddy) : "none",
+                     record.is_buddy_partial ? " partial" : "", record.removed ? " removed" : "");
 }
 
 }  // namespace

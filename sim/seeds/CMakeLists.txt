@@ -6,3 +6,4 @@ add_test(NAME simulator_address_seeds COMMAND shardnat-sim --seed 1000000000 --c
 add_test(NAME simulator_restart_seeds COMMAND shardnat-sim --seed 2000000000 --count 200)
 add_test(NAME simulator_lease_seeds COMMAND shardnat-sim --seed 4000000000 --count 200)
 add_test(NAME simulator_policy_seeds COMMAND shardnat-sim --seed 7000000000 --count 60)
+add_test(NAME simulator_snapshot_seeds COMMAND shardnat-sim --seed 10000000000 --count 200)

@@ -26,27 +26,61 @@ FaultInjector::FaultInjector(Simulation& simulation, const SeedPlan& plan)
       plan_(plan),
       random_(simulation.random().Fork()),
       backups_(1) {
-  std::vector<Injection> candidates = {&FaultInjector::CrashNode,    &FaultInjector::CrashNode,
-                                       &FaultInjector::PauseNode,    &FaultInjector::PauseNode,
-                                       &FaultInjector::IsolateShard, &FaultInjector::CutLink,
-                                       &FaultInjector::DegradeNode,  &FaultInjector::DisturbStore,
-                                       &FaultInjector::RestoreStore, &FaultInjector::CutOutputPath};
+  const Injection crash{"crash", &FaultInjector::CrashNode};
+  const Injection pause{"pause", &FaultInjector::PauseNode};
+  const Injection store_fault{"store_fault", &FaultInjector::DisturbStore};
+  std::vector<Injection> candidates = {crash,
+                                       crash,
+                                       pause,
+                                       pause,
+                                       {"isolation", &FaultInjector::IsolateShard},
+                                       {"cut", &FaultInjector::CutLink},
+                                       {"degradation", &FaultInjector::DegradeNode},
+                                       store_fault,
+                                       {"store_restore", &FaultInjector::RestoreStore},
+                                       {"output_cut", &FaultInjector::CutOutputPath}};
   if (!plan.has_single_faults) {
     candidates.insert(candidates.end(),
-                      {&FaultInjector::SplitCluster, &FaultInjector::DeposeUnawareOwner,
-                       &FaultInjector::HoldFrames, &FaultInjector::DisturbStore,
-                       &FaultInjector::ReplaceFailedStore, &FaultInjector::PauseShardsRepeatedly});
+                      {{"split", &FaultInjector::SplitCluster},
+                       {"deposition", &FaultInjector::DeposeUnawareOwner},
+                       {"held_frames", &FaultInjector::HoldFrames},
+                       store_fault,
+                       {"store_replacement", &FaultInjector::ReplaceFailedStore},
+                       {"repeated_pauses", &FaultInjector::PauseShardsRepeatedly}});
   }
   for (int count = DrawInteger(random_, 2, kMaxKindCount); count > 0; --count) {
     injections_.push_back(DrawElement(random_, candidates));
   }
-  if (plan.has_restarts) injections_.insert(injections_.end(), 2, &FaultInjector::RestartProcesses);
-  if (plan.allows_double_loss) injections_.push_back(&FaultInjector::CrashBothReplicas);
+  if (plan.has_restarts) {
+    injections_.insert(injections_.end(), 2, {"restart", &FaultInjector::RestartProcesses});
+  }
+  if (plan.allows_double_loss) {
+    injections_.push_back({"double_crash", &FaultInjector::CrashBothReplicas});
+  }
+  if (plan.has_slow_snapshots) injections_.push_back(DrawElement(random_, {crash, pause}));
 }
 
 std::optional<Fault> FaultInjector::InjectFault() {
   backups_.push_back(simulation_.store().TakeBackup());
-  return (this->*DrawElement(random_, injections_))();
+  const bool has_partial_buddy = !ListShardsOfPartialRecords().empty();
+  const Injection injection = DrawElement(random_, injections_);
+  std::optional<Fault> fault = (this->*injection.inject)();
+  if (fault && has_partial_buddy) {
+    ++simulation_.counters()[fmt::format("partial_buddies.faults.{}", injection.name)];
+  }
+  return fault;
+}
+
+std::vector<Node> FaultInjector::ListShardsOfPartialRecords() const {
+  std::vector<Node> shards;
+  for (const auto& [id, record] : simulation_.store().state()->slices) {
+    if (!record.is_buddy_partial || record.removed) continue;
+    shards.insert(shards.end(), 2, Node::Shard(record.owner.shard));
+    shards.insert(shards.end(), 2, Node::Shard(record.buddy->shard));
+    if (record.former_replicas.empty()) continue;
+    shards.push_back(Node::Shard(record.former_replicas.back().replica.shard));
+  }
+  return shards;
 }
 
 std::optional<Fault> FaultInjector::CrashNode() {
@@ -348,6 +382,10 @@ Selector FaultInjector::DrawDirection(std::vector<Node> first, std::vector<Node>
 }
 
 Node FaultInjector::DrawShard() {
+  if (plan_.has_slow_snapshots) {
+    const std::vector<Node> shards = ListShardsOfPartialRecords();
+    if (!shards.empty() && DrawBool(random_, 0.8)) return DrawElement(random_, shards);
+  }
   return Node::Shard(DrawInteger(random_, 0, cluster_.GetShardCount() - 1));
 }
 

@@ -33,8 +33,15 @@ class FaultInjector {
   // Returns nothing if the drawn fault is impossible in the cluster's current state.
   std::optional<Fault> InjectFault();
 
+  // The owners and buddies of the records with a partial buddy, twice each, and the replicas that
+  // those buddies have replaced.
+  std::vector<Node> ListShardsOfPartialRecords() const;
+
  private:
-  using Injection = std::optional<Fault> (FaultInjector::*)();
+  struct Injection {
+    const char* name;
+    std::optional<Fault> (FaultInjector::*inject)();
+  };
 
   std::optional<Fault> CrashNode();
   std::optional<Fault> CrashBothReplicas();

@@ -140,9 +140,16 @@ class SeedRun {
       last_undo_time_ = std::max(last_undo_time_, simulation_.now() + duration);
       undo_actions_.push_back(fault->undo);
     }
+    if (plan_.has_slow_snapshots && DrawBool(random_, 0.5)) return RunUntilPartialBuddy();
     if (DrawBool(random_, 0.4)) return RunUntilNextStoreWrite();
     simulation_.RunFor(
         DrawDuration(random_, 0s, DrawElement<Duration>(random_, {0s, 150ms, 800ms})));
+  }
+
+  // Lets the next fault hit a partial buddy's snapshot.
+  void RunUntilPartialBuddy() {
+    simulation_.RunUntil([&] { return !injector_.ListShardsOfPartialRecords().empty(); }, 300ms);
+    simulation_.RunFor(DrawDuration(random_, 0s, DrawElement<Duration>(random_, {2ms, 150ms})));
   }
 
   // Lets the next fault hit a takeover, handoff or buddy replacement in progress.
@@ -400,6 +407,18 @@ CounterMap SelectRarePaths(const CounterMap& counters, uint64_t first_seed) {
   if (kind >= 4) names.emplace_back("sim.long_outages");
   if (kind >= 6) {
     names.insert(names.end(), {"shard.refused.policy_denied", "sim.denied_flows"});
+  }
+  if (first_seed >= kFirstSlowSnapshotSeed) {
+    names = {"sim.partial_buddies",
+             "sim.partial_buddies.admitted_flows",
+             "sim.partial_buddies.replaced",
+             "sim.partial_buddies.lost_owner",
+             "sim.partial_buddies.reset",
+             "sim.partial_buddies.faults.crash",
+             "sim.partial_buddies.faults.pause",
+             "sim.partial_buddies.faults.isolation",
+             "sim.partial_buddies.faults.store_fault"};
+    if (kind >= 2) names.emplace_back("sim.partial_buddies.faults.restart");
   }
   CounterMap rare_paths;
   for (const std::string& name : names) {

@@ -129,10 +129,12 @@ class Slice final : public replication::ReplicatedState {
   void SaveReplica(Bytes replica) override { fast_slice_.SaveReplica(replica); }
   void SaveRecord(Bytes record) override { table_->SaveRecord(context_.output.GetTime(), record); }
 
- private:
-  std::unique_ptr<ReplicatedTable> CreateTable(Time now);
   // The table to which the owner's records and chunks apply.
   ReplicatedTable& GetStreamTable() const { return staging_table_ ? *staging_table_ : *table_; }
+  bool HasWholeTable() const { return table_->holds_slice(); }
+
+ private:
+  std::unique_ptr<ReplicatedTable> CreateTable(Time now);
   // Destroying a full table takes milliseconds, so Poll() frees a retired one in steps.
   void RetireTable(std::unique_ptr<ReplicatedTable> table);
   void ReplaceTable(std::unique_ptr<ReplicatedTable> table);
