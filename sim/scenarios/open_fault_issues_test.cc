@@ -10,29 +10,6 @@ namespace {
 
 constexpr SliceId kSlice = OwnershipScenario::kSlice;
 
-bool IsFlowAdmittedAfterATakeover(Duration byte_time) {
-  OwnershipScenario sim;
-  sim.ConnectFlows(30'000);
-  const auto is_large = [](const Message& message) { return message.datagram.size() > 1000; };
-  sim.network().LimitRate(
-      {.from = {kShardB}, .to = {kAllShards}, .filter = is_large},
-      {.service_time = 1us, .max_queue_length = 200'000, .byte_time = byte_time});
-  sim.cluster().CrashNode(kShardA);
-  EXPECT_TRUE(sim.WaitForRole(kShardB, replication::Role::kOwner));
-  const Flow& early_flow = sim.traffic().OpenFlow(sim.MakeFlowSpec());
-  sim.RunFor(4s);
-  const Flow& late_flow = sim.traffic().OpenFlow(sim.MakeFlowSpec());
-  sim.RunFor(500ms);
-  EXPECT_TRUE(late_flow.public_endpoint);
-  return early_flow.public_endpoint.has_value();
-}
-
-TEST(OpenFaultIssuesTest, FlowIsAdmittedDuringASlowSnapshot) {
-  ASSERT_TRUE(IsFlowAdmittedAfterATakeover(/*byte_time=*/800ns));  // 10 Mbit/s.
-  const bool is_admitted = IsFlowAdmittedAfterATakeover(/*byte_time=*/8us);
-  EXPECT_TRUE(is_admitted);
-}
-
 // Expects that no reply is lost unless it was sent while the router was down.
 int CountRepliesLostInARouterRestart(bool loses_machine) {
   constexpr Duration kRestartDuration = 5ms;

@@ -529,13 +529,14 @@ void DetectSliceProblems(const ClusterStatus& status, Problems& problems) {
       problems.back().makes_unhealthy = true;
       continue;
     }
-    AddSliceProblem(status, kCritical, is_routed ? "slice_unprotected" : "slice_unavailable",
-                    has_cause,
-                    fmt::format("{}, because {}",
-                                is_routed ? "one copy and no new flows"
-                                          : "no new flows, and perhaps no traffic",
-                                ExplainSliceCause(cause)),
-                    problems);
+    const char* const unprotected_effect =
+        cause == "buddy_synchronizing" ? "one whole copy" : "one copy and no new flows";
+    AddSliceProblem(
+        status, kCritical, is_routed ? "slice_unprotected" : "slice_unavailable", has_cause,
+        fmt::format("{}, because {}",
+                    is_routed ? unprotected_effect : "no new flows, and perhaps no traffic",
+                    ExplainSliceCause(cause)),
+        problems);
   }
   AddSliceProblem(
       status, kWarning, "address_add_incomplete",

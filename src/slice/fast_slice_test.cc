@@ -233,6 +233,26 @@ TEST_F(FastSliceTest, SnapshotTranslatesOnceItIsInstalled) {
   EXPECT_EQ(SendReply(learner), Counter::kUnsolicitedPacket);
 }
 
+TEST_F(FastSliceTest, PartialTableTranslatesItsSessionsAndDropsNoOtherPacket) {
+  OpenFlow(MakeDatagram());
+  Shard learner;
+  const Time now = learner.replica.now = owner_->replica.now;
+  Slice& slice = learner.replica.slice;
+  slice.StartStaging(now);
+  slice.ActivateStaging(now);
+  EXPECT_EQ(SendReply(learner), Counter::kPassedToWorker);
+  for (const auto reader = owner_->replica.slice.StartSnapshot(); !reader->IsFinished();) {
+    std::array<uint8_t, replication::kMaxRecordSize> chunk;
+    const size_t size = reader->ReadChunk(now, chunk);
+    ASSERT_TRUE(slice.ApplySnapshotChunk(now, {chunk.data(), size}).ok());
+  }
+  EXPECT_EQ(SendReply(learner), Counter::kInboundTranslated);
+  EXPECT_EQ(SendFromServer(learner, tcp::kAck), Counter::kPassedToWorker);
+  slice.InstallStaging(now);
+  EXPECT_EQ(SendReply(learner), Counter::kInboundTranslated);
+  EXPECT_EQ(SendFromServer(learner, tcp::kAck), Counter::kUnsolicitedPacket);
+}
+
 TEST_F(FastSliceTest, ReplacedTableReturnsItsCapacity) {
   OpenFlow(MakeSegment(tcp::kSyn));
   OpenFlow(MakeDatagram());
