@@ -67,6 +67,9 @@ class OutgoingStream {
   }
   // Also counts early acks, which prove only that the follower has the records of this stream.
   const std::optional<Progress>& GetEarlyProgress() const { return sender_.progress(); }
+  // Whether StartEarlyAcks() was called and the snapshot's end is not queued yet. The follower then
+  // cannot become whole without every record that the log has now.
+  bool IsEarlySnapshotOpen() const { return phase_ == Phase::kSnapshot && first_early_index_; }
   bool HasEarlyAcks() const { return first_early_index_ && !is_installed_; }
   // Whether the follower has rejected the stream or fallen too far behind for it.
   bool IsBroken() const { return phase_ == Phase::kBroken; }
@@ -97,9 +100,7 @@ class OutgoingStream {
   // The number of snapshots that share the bounds of this worker or of the follower's.
   size_t GetSharingCount() const;
   bool CanQueueSnapshotChunk(const SnapshotLimits& limits) const;
-  bool IsMarkingIndexes() const {
-    return phase_ == Phase::kLog || (phase_ == Phase::kSnapshot && first_early_index_);
-  }
+  bool IsMarkingIndexes() const { return phase_ == Phase::kLog || IsEarlySnapshotOpen(); }
   void StartSnapshot();
   void EndSnapshot();
   void QueueSnapshotChunks(Time now, LogIndex last_index, const SnapshotLimits& limits);

@@ -136,7 +136,8 @@ std::optional<Progress> OwnerLog::GetQuorumProgress() const {
   // because under load it would otherwise never catch up with the commit index. One that was
   // proposed as partial may have reached that end and taken over.
   if (learner_ && (learner_->GetProgress() || is_learner_proposed_)) {
-    const Progress& learner_progress = learner_->GetEarlyProgress().value();
+    if (!learner_->GetEarlyProgress()) return std::nullopt;
+    const Progress& learner_progress = *learner_->GetEarlyProgress();
     progress->index = std::min(progress->index, learner_progress.index);
     progress->time = std::min(progress->time, learner_progress.time);
   }
@@ -211,8 +212,12 @@ void OwnerLog::DropLearner() {
 
 bool OwnerLog::CanProposeLearner() const {
   if (!learner_ || (!learner_->GetProgress() && !is_partial_learner_allowed_)) return false;
+  return WillLearnerHold(commit_index_) && IsRecordKnownTo(*learner_);
+}
+
+bool OwnerLog::WillLearnerHold(LogIndex index) const {
   const std::optional<Progress>& progress = learner_->GetEarlyProgress();
-  return progress && progress->index >= commit_index_ && IsRecordKnownTo(*learner_);
+  return learner_->IsEarlySnapshotOpen() || (progress && progress->index >= index);
 }
 
 bool OwnerLog::PrepareReplacement(Time now) {
@@ -224,7 +229,7 @@ bool OwnerLog::PrepareReplacement(Time now) {
     state_.HandleBuddyReplacement(now);
     if (last_index_ > previous_index) pending_replacement_->revocation_index = last_index_;
   }
-  return learner_->GetEarlyProgress()->index >= pending_replacement_->revocation_index;
+  return WillLearnerHold(pending_replacement_->revocation_index);
 }
 
 std::optional<store::ReplicaId> OwnerLog::MarkLearnerProposed(Time now) {

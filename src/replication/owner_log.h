@@ -102,6 +102,8 @@ class OwnerLog final : public Log {
   std::optional<Progress> GetQuorumProgress() const;
   // Of the buddy's acks that count, which are early ones too while it is recorded as partial.
   std::optional<Progress> GetBuddyProgress() const;
+  // Whether the learner cannot have a whole table without the log up to `index`.
+  bool WillLearnerHold(LogIndex index) const;
   void StartEarlyAcks(Time now, OutgoingStream& stream);
   std::unique_ptr<OutgoingStream> OpenStream(Time now, store::ReplicaId follower,
                                              bool is_continuation = false);

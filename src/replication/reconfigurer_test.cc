@@ -289,6 +289,7 @@ TEST_F(HandoffTest, RemovedSliceLeavesNoReplica) {
 using SlowSnapshotTest = ReplicaFixture<3>;
 
 TEST_F(SlowSnapshotTest, LearnerKeepsItsSnapshotWhileTheOwnerRewritesTheRecord) {
+  GetFaults(kShardC).cannot_be_partial = true;  // A recorded buddy would end the rewrites.
   InsertKeys(kShardA, 60'000);
   RunFor(1s);
   SetMessageFilter([](int, int, const Message&) { return std::vector<Duration>{30ms}; });
@@ -297,6 +298,21 @@ TEST_F(SlowSnapshotTest, LearnerKeepsItsSnapshotWhileTheOwnerRewritesTheRecord) 
   ASSERT_TRUE(RunUntilProtected(kShardB, kShardC, 20s));
   EXPECT_GE(GetStoredRecord().generation, generation + 4);  // The swap, rewrites, the replacement.
   EXPECT_EQ(GetContext(kShardB).counters.Get(Counter::kSnapshotStarted), 1);
+}
+
+TEST_F(SlowSnapshotTest, CommitsResumeTwoRoundTripsAfterATakeover) {
+  constexpr Duration kRoundTripTime = 2 * (30ms + kStep);
+  InsertKeys(kShardA, 60'000);
+  RunFor(1s);
+  SetMessageFilter([](int, int, const Message&) { return std::vector<Duration>{30ms}; });
+  CrashShard(kShardA);
+  ASSERT_TRUE(RunUntil(1s, [&] { return IsTranslating(kShardB); }));
+  const KeySetState::Key key = InsertKey(kShardB);
+  EXPECT_TRUE(RunUntil(5 * kRoundTripTime / 2, [&] { return IsCommitted(key); }));
+  EXPECT_TRUE(GetStoredRecord().is_buddy_partial);
+  EXPECT_EQ(GetProtection(kShardB), Protection::kBuddySynchronizing);
+  ASSERT_TRUE(RunUntilProtected(kShardB, kShardC, 20s));
+  EXPECT_FALSE(GetStoredRecord().is_buddy_partial);
 }
 
 }  // namespace

@@ -59,7 +59,6 @@ class KeySetState final : public ReplicatedState {
   // Whether a follower with a lease would use `key`.
   bool IsUsable(Key key) const { return keys_.contains(key) && !applied_positions_.contains(key); }
   bool IsStaging() const { return staging_keys_.has_value(); }
-  bool IsStaged(Key key) const { return IsStaging() && staging_keys_->contains(key); }
   // Null unless this is the owner's state.
   Log* log() const { return log_; }
   StaleLease stale_lease() const { return stale_lease_; }

@@ -30,12 +30,17 @@ class ReplicaCluster::Process final : public Environment, public store::StoreCli
   void SendToPeer(SliceId /*slice*/, ShardId shard, Bytes message) override {
     const int receiver = ToNumber(shard);
     if (!cluster_.processes_[receiver] || !CanReach(receiver)) return;
+    Message parsed = ParseMessage(message).value();
+    if (Ack* ack = std::get_if<Ack>(&parsed); ack != nullptr && faults_.cannot_be_partial) {
+      ack->can_be_partial.reset();
+    }
     const std::vector<Duration> delays =
-        cluster_.filter_ ? cluster_.filter_(index_, receiver, ParseMessage(message).value())
-                         : std::vector<Duration>{0s};
+        cluster_.filter_ ? cluster_.filter_(index_, receiver, parsed) : std::vector<Duration>{0s};
     for (const Duration delay : delays) {
-      cluster_.processes_[receiver]->inbox_.emplace(
-          cluster_.now_ + kStep + delay, Envelope{context.self, {message.begin(), message.end()}});
+      EncodeMessage(kSlice, parsed, [&](Bytes bytes) {
+        cluster_.processes_[receiver]->inbox_.emplace(
+            cluster_.now_ + kStep + delay, Envelope{context.self, {bytes.begin(), bytes.end()}});
+      });
     }
   }
 

@@ -33,6 +33,7 @@ class ReplicaCluster {
     bool is_paused = false;
     bool is_degraded = false;
     bool has_other_version = false;
+    bool cannot_be_partial = false;  // Its acks are those of release 0.7.0.
     Health health = Health::kHealthy;
     UplinkReport uplink;
     // Its requests time out and go to delayed_writes(), and its watch stops.
