@@ -1,7 +1,5 @@
 // Each shard's network interface carries its own slices, but not those of a failed shard as well.
 
-#include <gtest/gtest-spi.h>
-
 #include "sim/scenarios/scenario.h"
 
 namespace shardnat::sim {
@@ -53,6 +51,10 @@ class SaturatedNetworkScenario : public Scenario {
         const Flow& flow = traffic().flows()[next_flow_index_++ % traffic().flows().size()];
         for (const Side side : {Side::kServer, Side::kVm}) traffic().SendPacket(flow, side, 1200);
       }
+      for (int count = 0; count < extra_packet_rate_ / 1000; ++count) {
+        traffic().SendPacket(traffic().flows().front(), count % 2 == 0 ? Side::kServer : Side::kVm,
+                             1200);
+      }
       RunFor(1ms);
     }
     const std::deque<SentPacket>& packets = traffic().packets();
@@ -75,10 +77,15 @@ class SaturatedNetworkScenario : public Scenario {
   uint64_t GetCount(const std::string& name) {
     return cluster().GetCounter(kAllShards, "shard." + name);
   }
+  uint64_t CountOwnerChanges() { return GetCount("takeover") + GetCount("handoff"); }
+
+  // CountLostPackets() sends these to slice 0 in addition.
+  void SetExtraPacketRate(int packets_per_second) { extra_packet_rate_ = packets_per_second; }
 
  private:
   const int slice_count_;
   size_t next_flow_index_ = 0;
+  int extra_packet_rate_ = 0;
 };
 
 void ExpectRecoveryAfterTheShardReturns(int bytes_per_second, Duration queue_time,
@@ -108,23 +115,29 @@ TEST(SaturatedNetworkTest, LossEndsAfterTheShardReturnsWithLongQueues) {
   ExpectRecoveryAfterTheShardReturns(8'500'000, 200ms, /*recovery_time=*/4s);
 }
 
-uint64_t CountOwnerChangesAfterAFailover(int bytes_per_second) {
-  SaturatedNetworkScenario sim(MakeOptions(/*shard_count=*/4, /*shards_per_machine=*/1),
-                               bytes_per_second, 50ms);
+// Every survivor is saturated, so no move can help.
+TEST(SaturatedNetworkTest, SlicesStayOnSurvivorsThatCannotCarryTheLoad) {
+  SaturatedNetworkScenario sim(MakeOptions(/*shard_count=*/4, /*shards_per_machine=*/1), 7'000'000,
+                               50ms);
   EXPECT_EQ(sim.CountLostPackets(500ms), 0);
-  const auto count_changes = [&] { return sim.GetCount("takeover") + sim.GetCount("handoff"); };
   sim.cluster().CrashNode(Node::Shard(1));
   sim.CountLostPackets(2s);
-  const uint64_t failover_count = count_changes();
-  sim.CountLostPackets(8s);
-  return count_changes() - failover_count;
+  const uint64_t failover_count = sim.CountOwnerChanges();
+  EXPECT_GT(sim.CountLostPackets(8s), 1000);
+  EXPECT_EQ(sim.CountOwnerChanges(), failover_count);
 }
 
-// A known issue. Every survivor is saturated, so no move can help.
-TEST(SaturatedNetworkTest, SlicesStayOnSurvivorsThatCannotCarryTheLoad) {
-  ASSERT_EQ(CountOwnerChangesAfterAFailover(12'000'000), 0);
-  const uint64_t change_count = CountOwnerChangesAfterAFailover(7'000'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(change_count, 0), "change_count");
+TEST(SaturatedNetworkTest, SliceThatSaturatesAnyShardStopsMoving) {
+  SaturatedNetworkScenario sim(MakeOptions(/*shard_count=*/4, /*shards_per_machine=*/1), 9'000'000,
+                               5ms);
+  sim.SetExtraPacketRate(4000);
+  sim.CountLostPackets(12s);
+  const uint64_t change_count = sim.CountOwnerChanges();
+  EXPECT_GT(sim.CountLostPackets(6s), 1000);
+  EXPECT_EQ(sim.CountOwnerChanges(), change_count);
+  sim.SetExtraPacketRate(0);
+  sim.CountLostPackets(1s);
+  EXPECT_EQ(sim.CountLostPackets(1s), 0);
 }
 
 // A machine that got all lost slices would be saturated, and pass its own on to the next one.
@@ -135,7 +148,7 @@ TEST(SaturatedNetworkTest, LossOfAFailureDomainSaturatesNoOtherMachine) {
   for (const int shard : {0, 1}) sim.cluster().CrashNode(Node::Shard(shard));
   sim.CountLostPackets(500ms);
   EXPECT_EQ(sim.CountLostPackets(6s), 0);
-  EXPECT_EQ(sim.GetCount("takeover") + sim.GetCount("handoff"), 2 * kSlicesPerShard);
+  EXPECT_EQ(sim.CountOwnerChanges(), 2 * kSlicesPerShard);
   EXPECT_EQ(sim.CountAdmittedFlows(40), 40);
 }
 
@@ -150,29 +163,54 @@ TEST(SaturatedNetworkTest, SlowPathsToSeveralShardsMoveNoReplica) {
     sim.CountLostPackets(250ms);
   }
   EXPECT_EQ(sim.CountLostPackets(3s), 0);
-  EXPECT_EQ(sim.GetCount("takeover") + sim.GetCount("handoff"), 0);
+  EXPECT_EQ(sim.CountOwnerChanges(), 0);
   EXPECT_EQ(sim.GetCount("snapshot_started"), snapshot_count);
 }
 
 // The wait is only for faults that traffic can explain.
 TEST(SaturatedNetworkTest, OwnerWithoutRoutersYieldsAtOnceWhileAnotherShardIsDown) {
   Scenario sim({.shard_count = 5});
-  sim.cluster().CrashNode(Node::Shard(3));
+  sim.cluster().CrashNode(Node::Shard(4));
   sim.RunFor(1s);
+  sim.network().ImpairMessages({{kAllRouters}, {Node::Shard(0)}}, {.loss_probability = 0.15});
+  sim.RunFor(3s);
+  ASSERT_EQ(sim.GetOwner(SliceId{0}), Node::Shard(0));
   sim.CutLinks({Node::Shard(0)}, {kAllRouters});
   sim.RunFor(500ms);
   EXPECT_NE(sim.GetOwner(SliceId{0}), Node::Shard(0));
 }
 
-TEST(SaturatedNetworkTest, LossyOwnerYieldsAfterTheHoldDownWhileAnotherShardIsDown) {
+TEST(SaturatedNetworkTest, LossyOwnerYieldsWithoutAHoldDownWhileAnotherShardIsDown) {
   Scenario sim({.shard_count = 5});
   sim.cluster().CrashNode(Node::Shard(3));
   sim.RunFor(1s);
+  sim.network().ImpairMessages({{kAllRouters}, {Node::Shard(0)}}, {.loss_probability = 0.15});
+  sim.RunFor(3s);
+  EXPECT_NE(sim.GetOwner(SliceId{0}), Node::Shard(0));
+}
+
+TEST(SaturatedNetworkTest, OwnerThatBecomesLossyJustAfterATakeoverYieldsAfterTheHoldDown) {
+  Scenario sim({.shard_count = 5});
+  sim.cluster().CrashNode(Node::Shard(4));
+  sim.RunFor(1s);
+  ASSERT_EQ(sim.GetOwner(SliceId{4}), Node::Shard(0));
   sim.network().ImpairMessages({{kAllRouters}, {Node::Shard(0)}}, {.loss_probability = 0.15});
   sim.RunFor(4s);
   EXPECT_EQ(sim.GetOwner(SliceId{0}), Node::Shard(0));
   sim.RunFor(4s);
   EXPECT_NE(sim.GetOwner(SliceId{0}), Node::Shard(0));
+}
+
+// To the routers, this looks like congestion.
+TEST(SaturatedNetworkTest, BothShardsOfALossyMachineYield) {
+  SaturatedNetworkScenario sim(MakeOptions(/*shard_count=*/6, /*shards_per_machine=*/2), 30'000'000,
+                               50ms);
+  sim.network().ImpairMessages(
+      {.from = {Node::Shard(0), Node::Shard(1)}, .both_ways = true, .channel = Channel::kDatagram},
+      {.loss_probability = 0.15});
+  sim.CountLostPackets(3s);
+  EXPECT_EQ(sim.CountDisplacedSlices(), 2 * kSlicesPerShard);
+  EXPECT_EQ(sim.CountLostPackets(500ms), 0);
 }
 
 }  // namespace

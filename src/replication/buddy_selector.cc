@@ -77,6 +77,7 @@ std::optional<store::ReplicaId> BuddySelector::FindReplacement(Time now, Time se
     const store::ReplicaId replica{registered.shard, link.incarnation};
     if (!link.is_up || replica < registered || (is_buddy_shard && replica <= *record_.buddy))
       continue;
+    if (link.is_peer_congested && !requirement.allows_congested_peer) continue;
     if (!link.is_degraded) return replica;
     if (!degraded_candidate && requirement.allows_degraded_link) degraded_candidate = replica;
   }
@@ -121,7 +122,8 @@ std::optional<store::ReplicaId> BuddySelector::FindBuddyInOtherDomain(
 
 bool BuddySelector::IsHealthy(store::ReplicaId replica) const {
   const PeerLink link = context_.environment.GetPeerLink(record_.id, replica.shard);
-  return link.is_up && !link.is_degraded && link.incarnation == replica.incarnation;
+  return link.is_up && !link.is_degraded && !link.is_peer_congested &&
+         link.incarnation == replica.incarnation;
 }
 
 bool BuddySelector::HasPassedHoldDown(Time now, store::ReplicaId replica) {

@@ -17,6 +17,7 @@ class BuddySelector {
   struct Requirement {
     Eligibility min_eligibility = Eligibility::kFull;
     bool allows_degraded_link = false;
+    bool allows_congested_peer = false;
     Duration retry_delay{};  // Since the candidate's last failed attempt.
     // Each second of a search has another sample of this size, spread over all candidates.
     size_t max_candidate_count = SIZE_MAX;

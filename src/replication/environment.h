@@ -8,7 +8,6 @@
 #include "base/counters.h"
 #include "base/ids.h"
 #include "base/node_core.h"
-#include "replication/displacement_monitor.h"
 #include "replication/settings.h"
 #include "replication/table_room.h"
 #include "replication/uplink_report.h"
@@ -23,6 +22,7 @@ struct PeerLink {
   bool is_up = false;
   bool is_degraded =
       false;  // Lossy or slow, unless most of this worker's links to routers are too.
+  bool is_peer_congested = false;  // See wire::LinkHeader::kCongested.
   bool has_version_mismatch = false;
   Incarnation incarnation = 0;  // Of the last handshake; 0 before the first.
   UplinkReport uplink{};
@@ -49,6 +49,9 @@ class Environment {
   virtual bool IsCutOff() const { return GetHealth() == Health::kUnusable; }
   // Whether most paths to the routers are unhealthy, even if GetHealth() excuses it as congestion.
   virtual bool MayBeSaturated() const { return false; }
+  // Whether the paths have been slow or lossy since slices moved here, so that another move would
+  // only pass the load on.
+  virtual bool IsSaturated() const { return false; }
   virtual TableRoom GetTableRoom() const { return {}; }
   // Whether the worker is so short of CPU time that its iterations are late.
   virtual bool IsLate() const { return false; }
@@ -92,7 +95,6 @@ struct Context {
   EventSink& events;
   Counters<Counter> counters;
   Time last_deposition_time = Time::min();  // When one of them last lost its slice by a takeover.
-  DisplacementMonitor displacements;
   // The snapshots in progress, which share the worker's bounds.
   uint32_t incoming_snapshot_count = 0;
   uint32_t outgoing_snapshot_count = 0;

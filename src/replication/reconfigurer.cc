@@ -105,23 +105,19 @@ bool Reconfigurer::ShouldYieldToBuddy(Time now) {
   if (records_.record().is_buddy_partial) return false;
   // A swap during the buddy's snapshot starts another one, whose load can cause the next swap.
   if (!is_unhealthy || (!buddy->GetProgress() && cut_off_since_ == kNever)) return false;
+  // Load that has saturated this worker's paths would saturate those of any shard but the native.
+  if (cut_off_since_ > now - kImpairmentTimeout &&
+      (IsCongested(buddy->follower()) ||
+       (context_.environment.IsSaturated() && !selector_.IsNativeReplica(buddy->follower())))) {
+    return false;
+  }
   // The buddy's health must be recent, because it may have failed in the same way since.
-  return buddy->last_ack_time() >= unhealthy_since_ + GetYieldDelay(now) && IsBuddyLinkUp() &&
+  return buddy->last_ack_time() >= unhealthy_since_ + kImpairmentTimeout && IsBuddyLinkUp() &&
          log_.GetProtection(now) != Protection::kBuddyRestarted;
 }
 
-// If displaced slices have saturated this worker's paths, they would saturate the next owner's too.
-// So they first get the time to return to their native shards, and then leave before the native
-// ones.
-Duration Reconfigurer::GetYieldDelay(Time now) const {
-  const store::SliceRecord& record = records_.record();
-  const Duration hold_down = context_.settings.hold_down;
-  if (cut_off_since_ <= now - kImpairmentTimeout || selector_.IsNativeReplica(record.buddy) ||
-      !context_.displacements.WasSliceDisplacedSince(unhealthy_since_ - hold_down)) {
-    return kImpairmentTimeout;
-  }
-  const bool is_native = !record.IsGroup() && record.native_shard == context_.self.shard;
-  return std::max(kImpairmentTimeout, is_native ? hold_down : hold_down / 2);
+bool Reconfigurer::IsCongested(store::ReplicaId peer) const {
+  return context_.environment.GetPeerLink(records_.record().id, peer.shard).is_peer_congested;
 }
 
 bool Reconfigurer::MayBeSaturated() const {
@@ -133,9 +129,11 @@ bool Reconfigurer::MayBeSaturated() const {
 // Any other follower's acks would wait in the same queue, and the native shard could never return.
 bool Reconfigurer::HasFailed(Time now, const OutgoingStream& stream) const {
   const Protection protection = stream.GetProtection(now);
-  const bool is_queued = protection == Protection::kBuddySlow && !stream.IsBroken() &&
-                         stream.last_ack_time() > now - context_.settings.ack_timeout &&
-                         context_.environment.MayBeSaturated() && cut_off_since_ == kNever;
+  const bool is_queued =
+      (protection == Protection::kBuddySlow || protection == Protection::kBuddyUnreachable) &&
+      !stream.IsBroken() && stream.last_ack_time() > now - context_.settings.ack_timeout &&
+      (context_.environment.MayBeSaturated() || IsCongested(stream.follower())) &&
+      cut_off_since_ == kNever;
   return IsFailure(protection) && !is_queued;
 }
 
@@ -247,6 +245,7 @@ BuddySelector::Requirement Reconfigurer::GetRequirement(Time now, Reason reason)
   const Eligibility improvement = accepts_draining ? Eligibility::kDraining : Eligibility::kFull;
   return {.min_eligibility = reason == Reason::kFailed ? Eligibility::kEvacuating : improvement,
           .allows_degraded_link = reason == Reason::kFailed,
+          .allows_congested_peer = reason != Reason::kImpaired,
           .retry_delay = reason == Reason::kImpaired ? context_.settings.hold_down
                                                      : 2 * context_.settings.ack_timeout};
 }

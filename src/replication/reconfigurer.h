@@ -42,7 +42,7 @@ class Reconfigurer {
 
   std::optional<store::ReplicaId> FindPreferredBuddy(Time now);
   bool MayBeSaturated() const;
-  // A saturated worker blames no follower for acks that are late but still arrive.
+  // If either end may be saturated, acks that are late but still arrive are no failure.
   bool HasFailed(Time now, const OutgoingStream& stream) const;
   Reason AssessBuddy(Time now);
   BuddySelector::Requirement GetRequirement(Time now, Reason reason) const;
@@ -50,7 +50,7 @@ class Reconfigurer {
   void DriveLearner(Time now, Reason reason, std::optional<store::ReplicaId> preferred_buddy);
   bool ShouldHandOff(Time now, std::optional<store::ReplicaId> failback_target) const;
   bool ShouldYieldToBuddy(Time now);
-  Duration GetYieldDelay(Time now) const;
+  bool IsCongested(store::ReplicaId peer) const;
   void DriveHandoff(Time now);
   void SubmitHandoff(Time now);
   void UpdateRecordedLeases(Time now);

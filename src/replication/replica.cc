@@ -121,8 +121,6 @@ bool Replica::HandleStoreResult(Time now, store::RequestId id,
 }
 
 void Replica::HandleClusterChange(Time now) {
-  context_.displacements.HandleClusterChange(now, context_.environment.GetClusterState(),
-                                             context_.self.shard);
   records_.HandleClusterChange();
   Reconcile(now);
   if (owner_) owner_->HandleClusterChange();

@@ -238,7 +238,10 @@ HostedSlice* ShardWorker::FindHostedSlice(SliceId id) const {
 void ShardWorker::HandleClusterState(Time now, store::ClusterStatePointer state) {
   context_.now = now;
   const bool have_slices_changed = !state->slices.SharesStorageWith(context_.cluster_state->slices);
-  if (have_slices_changed) RecordForks(*state);
+  if (have_slices_changed) {
+    RecordForks(*state);
+    context_.saturation.HandleClusterChange(now, *context_.cluster_state, *state);
+  }
   context_.cluster_state = std::move(state);
   context_.data_path.HandleClusterState(now, *context_.cluster_state);
   tenant_exchange_.source().SetStoredTables(*context_.cluster_state);
@@ -350,7 +353,8 @@ Time ShardWorker::Poll(Time now, InputState input_state) {
   // While this worker loses input, the silence of a flow or of a host proves nothing.
   const bool is_saturated = context_.links.IsWorkerSaturated(now);
   if (is_saturated) context_.outages.RecordOutage(now);
-  context_.data_path.hosts().monitor().SetWorkerSaturated(is_saturated);
+  context_.data_path.hosts().monitor().SetWorkerSaturated(is_saturated ||
+                                                          context_.saturation.IsCongested(now));
 
   const Time tick_time = GetNextMultiple(last_control_time_, kControlInterval);
   Time deadline = kNever;
@@ -385,6 +389,7 @@ Time ShardWorker::FinishBatch() {
 
 Time ShardWorker::RunControlStep(InputState input_state) {
   const Time now = context_.now;
+  context_.AssessPaths();
   Time deadline = context_.data_path.detaches().Poll(now, [&](VmId vm) {
     for (const auto& [id, slice] : slices_) slice->slice().HandleDetach(vm);
   });

@@ -60,6 +60,7 @@ replication::PeerLink WorkerContext::GetPeerLink(SliceId slice, ShardId shard) {
   if (link == nullptr) return {};
   return {.is_up = link->IsUp(),
           .is_degraded = link->IsDegraded() && !MayBeSaturated(),
+          .is_peer_congested = link->IsPeerCongested(),
           .has_version_mismatch =
               !link->IsUp() && link->GetStatus().state == wire::LinkState::kVersionMismatch,
           .incarnation = link->GetPeerIncarnation(),
@@ -75,9 +76,28 @@ bool WorkerContext::MayTranslate(SliceId slice) const {
 
 replication::Health WorkerContext::GetHealth() const {
   using replication::Health;
-  if (announcer.GetHealthyLinkCount() == 0 && !config.slice_addresses) return Health::kUnusable;
+  if (announcer.GetHealthyLinkCount() == 0 && !config.slice_addresses &&
+      (!IsSaturated() || IsCutOff())) {
+    return Health::kUnusable;
+  }
   return std::min(data_path.GetOutputHealth(),
                   announcer.AreMostLinksUnhealthy() ? Health::kImpaired : Health::kHealthy);
+}
+
+void WorkerContext::AssessPaths() {
+  using Paths = SaturationDetector::Paths;
+  if (IsCutOff()) return;
+  Paths paths = Paths::kHealthy;
+  if (announcer.IsCongested()) {
+    paths = Paths::kCongested;
+  } else if (announcer.IsOnlyDegradedShard()) {
+    paths = Paths::kBypassed;
+  } else if (MayBeSaturated() || data_path.GetOutputHealth() != replication::Health::kHealthy ||
+             uplink_report.HasFlag(replication::UplinkReport::kLossyFlag)) {
+    paths = Paths::kDegraded;
+  }
+  saturation.RecordPaths(now, paths);
+  links.SetCongested(saturation.IsCongested(now));
 }
 
 replication::TableRoom WorkerContext::GetTableRoom() const {

@@ -9,6 +9,7 @@
 #include "shard/data_path.h"
 #include "shard/map_source.h"
 #include "shard/peer_links.h"
+#include "shard/saturation_detector.h"
 #include "shard/shard_config.h"
 #include "shard/shard_status.h"
 #include "shard/store_relay.h"
@@ -43,6 +44,7 @@ struct WorkerContext final : replication::Environment {
   replication::Health GetHealth() const override;
   bool IsCutOff() const override;
   bool MayBeSaturated() const override { return announcer.MayBeSaturated(); }
+  bool IsSaturated() const override { return saturation.IsSaturated(); }
   replication::TableRoom GetTableRoom() const override;
   bool IsLate() const override { return links.GetWorkerSlowdown(now) > 1; }
   replication::UplinkReport GetUplinkReport() const override { return uplink_report; }
@@ -51,6 +53,9 @@ struct WorkerContext final : replication::Environment {
   }
   bool MayTranslate(SliceId slice) const override;
   const store::ClusterState& GetClusterState() const override { return *cluster_state; }
+
+  // Gives `saturation` the state of the paths. Must precede the replicas' polls.
+  void AssessPaths();
 
   // Returns null if `shard` is this shard or is not registered.
   wire::Link* UsePeerLink(SliceId slice, ShardId shard);
@@ -69,6 +74,7 @@ struct WorkerContext final : replication::Environment {
   StoreRelay store_relay;
   MapSource map_source;
   OutageHistory outages;
+  SaturationDetector saturation{config.id, config.replication};
   replication::Context replicas;
   DataPath data_path;
 

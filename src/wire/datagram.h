@@ -54,6 +54,8 @@ struct LinkHeader {
   static constexpr uint8_t kRequested = 1 << 1;   // The sender has called Connect().
   static constexpr uint8_t kDegraded = 1 << 2;    // The sender sees loss.
   static constexpr uint8_t kOverloaded = 1 << 3;  // The sender has more input than it can read.
+  // Load may explain the sender's slow or lossy paths, so it should get no more.
+  static constexpr uint8_t kCongested = 16;
 
   uint8_t version = GetProtocolVersion();
   DatagramType type = DatagramType::kHello;

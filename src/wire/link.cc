@@ -86,7 +86,8 @@ void Link::SealDatagram(const LinkKey& key, const SessionHeader& session, Mutabl
   const uint8_t flags = (silence_.HearsPeer() ? LinkHeader::kHearsPeer : 0) |
                         (is_requested_ ? LinkHeader::kRequested : 0) |
                         (quality_.IsLossy() ? LinkHeader::kDegraded : 0) |
-                        (monitor.IsOverloaded(context_.now) ? LinkHeader::kOverloaded : 0);
+                        (monitor.IsOverloaded(context_.now) ? LinkHeader::kOverloaded : 0) |
+                        (context_.is_congested ? LinkHeader::kCongested : 0);
   StoreUnaligned(datagram.data(),
                  LinkHeader{.type = is_up_ ? DatagramType::kData : DatagramType::kHello,
                             .flags = flags,

@@ -44,6 +44,7 @@ struct LinkContext {
   EventSink& events;
   LinkHandler& handler;
   WorkerMonitor monitor{settings};
+  bool is_congested = false;
   Time now{};
   Counters<LinkCounter> counters{};
   Counters<LinkDrop> drops{};
@@ -67,6 +68,7 @@ class Link {
   bool IsUp() const { return is_up_; }
   // Whether the link loses or delays datagrams for a reason other than overload of either end.
   bool IsDegraded() const { return is_degraded_; }
+  bool IsPeerCongested() const { return HasPeerFlag(LinkHeader::kCongested); }
   // The peer's worker has run at or after this time, however long its datagrams were queued.
   Time GetPeerActivityTime() const { return session_.GetPeerActivityTime(); }
   // The peer's worker has read a datagram that this end sent at this time.

@@ -34,6 +34,8 @@ class LinkSet {
   // See WorkerMonitor::IsSaturated().
   bool IsWorkerSaturated(Time now) const { return context_.monitor.IsSaturated(now); }
   int GetWorkerSlowdown(Time now) const { return context_.monitor.GetSlowdown(now); }
+  // See LinkHeader::kCongested.
+  void SetCongested(bool is_congested) { context_.is_congested = is_congested; }
   LinkSetStatus GetStatus() const;
 
   // Establishes and maintains a link to `peer`, whose node listens on the base endpoint `base`.

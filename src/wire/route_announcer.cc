@@ -76,6 +76,12 @@ bool RouteAnnouncer::MayBeSaturated() const {
   return 2 * uncongested_count < std::ssize(routers_);
 }
 
+bool RouteAnnouncer::DoHalfOfTheRoutersReport(bool RouterState::*flag) const {
+  const auto count =
+      std::ranges::count_if(routers_, [&](const Router& router) { return router.state.*flag; });
+  return count > 0 && 2 * count >= std::ssize(routers_);
+}
+
 bool RouteAnnouncer::IsAnyLinkUp() const {
   return std::ranges::any_of(routers_, [](const Router& router) { return router.link->IsUp(); });
 }

@@ -43,6 +43,12 @@ class RouteAnnouncer {
   bool AreMostLinksUnhealthy() const { return 2 * GetHealthyLinkCount() < routers_.size(); }
   // Like the previous method, but a congested path counts as unhealthy too.
   bool MayBeSaturated() const;
+  // Whether at least half of the routers report this path as degraded, and no other shard's.
+  bool IsOnlyDegradedShard() const {
+    return DoHalfOfTheRoutersReport(&RouterState::is_path_degraded);
+  }
+  // Whether at least half of them report this path and another shard's as degraded.
+  bool IsCongested() const { return DoHalfOfTheRoutersReport(&RouterState::is_path_congested); }
   bool IsAnyLinkUp() const;
   bool HasReadyRouter() const;
 
@@ -64,6 +70,7 @@ class RouteAnnouncer {
     RouterState state{};  // The default unless `link` is up.
   };
 
+  bool DoHalfOfTheRoutersReport(bool RouterState::*flag) const;
   std::vector<Announcement> ListAnnouncements() const;
   void PublishState();
 
