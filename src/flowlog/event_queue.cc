@@ -2,6 +2,10 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
+#include <bit>
+
+#include "base/prefetch.h"
 #include "flowlog/record_codec.h"
 #include "flowlog/segment_format.h"
 
@@ -11,6 +15,8 @@ namespace {
 
 // So many entries of any size fill whole pages.
 constexpr uint64_t kPageSize = 4096;
+// They hold the events of a saturated worker between two visits of the consumer.
+constexpr uint32_t kResidentGroupCount = 8;
 
 }  // namespace
 
@@ -19,15 +25,24 @@ EventQueue::EventQueue(size_t capacity, size_t record_size, const ClockConverter
       entry_size_(kEntryNumberSize + record_size),
       clock_(clock),
       entries_(arena_.AllocateArray<uint8_t>(capacity * entry_size_)),
-      group_size_(capacity > kPageSize ? kPageSize : 1) {}
+      group_size_(capacity > kPageSize ? kPageSize : 1),
+      group_shift_(std::countr_zero(group_size_)),
+      is_group_used_(capacity / group_size_),
+      group_indexes_(capacity / group_size_) {}
 
 bool EventQueue::TryPush(bool is_owner, auto encode) {
   constexpr uint64_t kPrefetchEntryCount = 16;
   const uint64_t position = write_position_.load(std::memory_order_relaxed);
-  const uint64_t free_end = read_position_.load(std::memory_order_acquire) & ~(group_size_ - 1);
-  if (position - free_end == capacity_) return false;
-  __builtin_prefetch(GetEntry(position + kPrefetchEntryCount));
+  if ((position & (group_size_ - 1)) == 0) {
+    const uint64_t free_end = read_position_.load(std::memory_order_acquire) & ~(group_size_ - 1);
+    if (position - free_end == capacity_) return false;
+    const auto group = std::find(is_group_used_.begin(), is_group_used_.end(), false);
+    *group = true;
+    GetGroupIndex(position) = group - is_group_used_.begin();
+  }
   const MutableBytes entry(GetEntry(position), entry_size_);
+  PrefetchForWrite(
+      GetEntry(std::min(position + kPrefetchEntryCount, position | (group_size_ - 1))));
   entry[0] = is_owner ? 1 : 0;
   encode(entry.subspan(kEntryNumberSize));
   write_position_.store(position + 1, std::memory_order_release);
@@ -62,16 +77,22 @@ void EventQueue::ReportCoverage(Time now, const nat::Coverage& coverage) {
 
 MutableBytes EventQueue::PeekEntries(size_t max_count) {
   const uint64_t position = read_position_.load(std::memory_order_relaxed);
-  const uint64_t queued_count = write_position_.load(std::memory_order_acquire) - position;
-  const uint64_t contiguous_count = capacity_ - position % capacity_;
-  return {GetEntry(position), std::min({queued_count, contiguous_count, max_count}) * entry_size_};
+  const uint64_t end = position + std::min(GetEntryCount(), max_count);
+  if (position == end) return {};
+  uint64_t next = (position | (group_size_ - 1)) + 1;
+  while (next < end && GetGroupIndex(next) == GetGroupIndex(next - 1) + 1) next += group_size_;
+  return {GetEntry(position), (std::min(next, end) - position) * entry_size_};
 }
 
 void EventQueue::PopEntries(Bytes entries) {
   const uint64_t position = read_position_.load(std::memory_order_relaxed);
   const uint64_t end = position + entries.size() / entry_size_;
-  for (uint64_t group = position / kPageSize; group_size_ > 1 && group < end / kPageSize; ++group) {
-    madvise(GetEntry(group * kPageSize), kPageSize * entry_size_, MADV_DONTNEED);
+  for (uint64_t first = position & ~(group_size_ - 1); first + group_size_ <= end;
+       first += group_size_) {
+    if (group_size_ > 1 && GetGroupIndex(first) >= kResidentGroupCount) {
+      madvise(GetEntry(first), group_size_ * entry_size_, MADV_DONTNEED);
+    }
+    is_group_used_[GetGroupIndex(first)] = false;
   }
   read_position_.store(end, std::memory_order_release);
 }

@@ -2,7 +2,9 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
+#include "base/random.h"
 #include "flowlog/record_codec.h"
 #include "flowlog/segment_format.h"
 
@@ -29,7 +31,7 @@ TEST(EventQueueTest, FullQueueDropsEventsAndNextCoverageStatesIt) {
 }
 
 TEST(EventQueueTest, ReleasedPagesHoldNoUnreadEvent) {
-  constexpr size_t kCapacity = 1 << 14;
+  constexpr size_t kCapacity = 1 << 16;
   const ClockConverter clock;
   EventQueue queue(kCapacity, kRecordSize, clock);
   for (int round = 0; round < 100; ++round) {
@@ -42,6 +44,44 @@ TEST(EventQueueTest, ReleasedPagesHoldNoUnreadEvent) {
     }
     queue.PopEntries(entries);
   }
+}
+
+TEST(EventQueueTest, ReusedGroupsKeepTheOrder) {
+  const ClockConverter clock;
+  EventQueue queue(1 << 16, kRecordSize, clock);
+  Random random(1);
+  int64_t pushed_count = 0;
+  int64_t popped_count = 0;
+  for (int round = 0; round < 100; ++round) {
+    while (queue.GetEntryCount() < random.DrawBelow(60'000) + 1) {
+      for (int count = 0; count < 1000; ++count)
+        queue.ReportFlowEvent(Time(++pushed_count * 1s), {});
+    }
+    const Bytes entries = queue.PeekEntries(1 + random.DrawBelow(20'000));
+    ASSERT_FALSE(entries.empty());
+    for (size_t offset = 0; offset < entries.size(); offset += kEntryNumberSize + kRecordSize) {
+      const Bytes record = entries.subspan(offset + kEntryNumberSize, kRecordSize);
+      ASSERT_EQ(GetTime(DecodeRecord(record).value()), WallTime(++popped_count * 1s));
+    }
+    queue.PopEntries(entries);
+  }
+  EXPECT_EQ(queue.GetDroppedCount(), 0);
+}
+
+TEST(EventQueueTest, SteadyRateCausesNoPageFault) {
+  const ClockConverter clock;
+  EventQueue queue(1 << 18, kRecordSize, clock);
+  const auto count_faults = [&] {
+    for (int round = 0; round < 20; ++round) {
+      for (int count = 0; count < 10'000; ++count) queue.ReportFlowEvent(Time(), {});
+      while (queue.GetEntryCount() > 0) queue.PopEntries(queue.PeekEntries(10'000));
+    }
+    rusage usage{};
+    getrusage(RUSAGE_THREAD, &usage);
+    return usage.ru_minflt;
+  };
+  const int64_t fault_count = count_faults();
+  EXPECT_LT(count_faults() - fault_count, 100);  // The events fill about 2,000 pages.
 }
 
 }  // namespace

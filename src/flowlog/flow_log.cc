@@ -128,13 +128,17 @@ void FlowLog::RunThread(const std::stop_token& stop_token) {
 }
 
 size_t FlowLog::ProcessBatch(EventQueue& queue) {
-  const MutableBytes entries = queue.PeekEntries(kBatchSize);
-  if (entries.empty()) return 0;
-  const size_t binding_count = PrepareEntries(entries);
-  if (!exported_records_.empty()) ExportRecords();
-  if (directory_) WriteEntries(entries, binding_count);
-  queue.PopEntries(entries);
-  return entries.size();
+  const size_t entry_size = kEntryNumberSize + GetRecordSize(settings_.log_destinations);
+  const size_t byte_count = std::min(queue.GetEntryCount(), kBatchSize) * entry_size;
+  for (size_t remaining_size = byte_count; remaining_size > 0;) {
+    const MutableBytes entries = queue.PeekEntries(remaining_size / entry_size);
+    const size_t binding_count = PrepareEntries(entries);
+    if (!exported_records_.empty()) ExportRecords();
+    if (directory_) WriteEntries(entries, binding_count);
+    queue.PopEntries(entries);
+    remaining_size -= entries.size();
+  }
+  return byte_count;
 }
 
 size_t FlowLog::PrepareEntries(MutableBytes entries) {
