@@ -8,8 +8,10 @@ namespace {
 
 // The timers pause at this backlog, which bounds the work of one commit or change of ownership.
 constexpr size_t kMaxUncommittedRecordCount = 2048;
-// A slice whose expiries take more than this part of a tick runs them apart from other slices.
-constexpr double kMaxSharedStepFraction = 0.1;
+// Up to this many due pages in a tick, a slice shares its steps, and so wakeups and datagrams, with
+// the other slices and with the worker's other timers.
+constexpr uint32_t kMaxSharedStepPageCount = 400;
+constexpr Duration kSharedStepInterval = 2 * kTickStepInterval;
 // After a late announcement, the host still has a whole tick for its answer.
 constexpr Tick kMinNoticeTickCount = 2;
 
@@ -45,8 +47,12 @@ Time SessionExpiry::RunTimers(Time now, VmProber& prober) {
   // One tick's work is spread over the tick, so that it delays no packet by much.
   const double elapsed_fraction = ToSeconds(now - clock.ToTime(tick)) / ToSeconds(kTickDuration);
   if (now >= next_step_time_ && timers_.FireDueTimers(tick, handle_timer, elapsed_fraction)) {
-    next_step_time_ = GetNextMultiple(
-        now, kTickStepInterval, elapsed_fraction > kMaxSharedStepFraction ? backlog_phase_ : 0s);
+    const Time page_time = clock.ToTime(tick) + std::chrono::duration_cast<Duration>(
+                                                    timers_.GetScannedFraction() * kTickDuration);
+    next_step_time_ = timers_.due_page_count() <= kMaxSharedStepPageCount
+                          ? GetNextMultiple(page_time, kSharedStepInterval)
+                          : GetNextMultiple(page_time, kTickStepInterval, backlog_phase_);
+    next_step_time_ = std::min(next_step_time_, clock.ToTime(tick + 1));
   }
   return std::min(scan_time,
                   std::max({clock.ToTime(timers_.GetNextDeadline()), next_step_time_, now}));

@@ -10,8 +10,6 @@ namespace {
 constexpr uint32_t kWorkLimit = 32'768;
 constexpr uint32_t kWorkPerScannedPage = 512;
 constexpr uint32_t kWorkPerFiredTimer = 64;
-// So much is done in one call even if the pass is ahead of the clock.
-constexpr uint32_t kUnpacedWork = 4096;
 constexpr Tick kLastTick = kNeverTick - 1;
 
 }  // namespace
@@ -52,8 +50,7 @@ bool SessionTimers::FireDueTimers(Tick now, absl::FunctionRef<void(Session&)> fi
   for (uint32_t work = 0; next_page_ < page_deadlines_.size(); ++next_page_, ++work) {
     if (work >= kWorkLimit) return false;
     if (page_deadlines_[next_page_] <= due_tick) {
-      if (is_paced && work >= kUnpacedWork &&
-          scanned_page_count_ >= due_page_count_ * elapsed_fraction) {
+      if (is_paced && scanned_page_count_ > 0 && GetScannedFraction() >= elapsed_fraction) {
         return true;
       }
       ++scanned_page_count_;

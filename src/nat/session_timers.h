@@ -25,12 +25,15 @@ class SessionTimers {
   // Stops some of the timers that are due, a few hundred at most, and passes their sessions to
   // `fire`, which must erase none.
   //
-  // Apart from a little work per call, a pass that starts on time reads no more of its pages than
+  // Apart from its first page, a pass that starts on time reads no more of its pages than
   // `elapsed_fraction`, the part of the tick `now` that has passed. Returns whether that stopped
   // it.
   bool FireDueTimers(Tick now, absl::FunctionRef<void(Session&)> fire, double elapsed_fraction = 1);
   // The tick at which FireDueTimers() has work; 0 during a pass.
   Tick GetNextDeadline() const { return is_pass_running_ ? 0 : earliest_deadline_; }
+  // These two describe the running pass, by the pages that were due at its start.
+  uint32_t due_page_count() const { return due_page_count_; }
+  double GetScannedFraction() const { return scanned_page_count_ / (due_page_count_ + 1.0); }
 
  private:
   void StartPass(Tick due_tick);

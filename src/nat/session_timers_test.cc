@@ -49,6 +49,15 @@ TEST_F(SessionTimersTest, PacesScatteredTimers) {
   }
 }
 
+// All slices of all shards would otherwise do their few pages at the start of a tick.
+TEST_F(SessionTimersTest, PacesFewTimersToo) {
+  for (SessionId page = 1; page <= 4; ++page) SetTimer(page * kSessionsPerPage, 5);
+  for (uint32_t count = 1; count <= 4; ++count) {
+    EXPECT_EQ(timers_.FireDueTimers(5, count_timer_, count * 0.2 - 0.1), count < 4);
+    EXPECT_EQ(fired_count_, count);
+  }
+}
+
 TEST_F(SessionTimersTest, FiresEachTimerAtItsDeadlineInBoundedSteps) {
   Random random(1);
   std::vector<Tick> deadlines(kIdLimit, kNeverTick);

@@ -106,7 +106,8 @@ Time Ownership::Poll(Time now, InputState input_state) {
   nat::SessionExpiry& expiry = table_.nat().expiry();
   // An owner without a buddy may have been deposed, and then no longer sees its sessions' packets.
   if (log_.HasBuddy()) {
-    deadline = std::min(deadline, expiry.RunTimers(now, emitter_));
+    // No packet waits for an expiry.
+    log_.AppendDeferrable([&] { deadline = std::min(deadline, expiry.RunTimers(now, emitter_)); });
     deadline = std::min(deadline, table_.nat().logger().Poll(now));
     table_.closure().ShortenWaitsAfterLeases(now, sessions_, log_);
   }
