@@ -1,6 +1,5 @@
 #pragma once
 
-#include <compare>
 #include <cstdint>
 #include <optional>
 
@@ -25,17 +24,17 @@ class UdpAddressIndex {
   void RecordUnmatchedFlow(const packet::PacketView& first_fragment, Time end_time);
 
  private:
-  struct Key {
-    Ipv4Address remote_address;
-    Ipv4Address public_address;
-    uint16_t public_port;
-
-    auto operator<=>(const Key&) const = default;
+  // The sessions of one pair of addresses.
+  struct Pair {
+    uint32_t session_count = 0;
+    uint16_t port_sum = 0;  // Of their public ports, so it is the port of an only session.
+    // The session that was the only one when an unmatched flow was recorded, while it exists.
+    uint16_t shared_port = 0;
+    Time unmatched_flow_end_time = Time::min();
   };
 
-  std::optional<Key> FindUniqueKey(const packet::PacketView& fragment) const;
-
-  absl::btree_map<Key, Time> unmatched_flow_end_times_;  // One entry for each session.
+  // A hash map would stall the worker when it grows.
+  absl::btree_map<uint64_t, Pair> pairs_;
 };
 
 }  // namespace shardnat::nat
