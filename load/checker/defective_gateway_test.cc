@@ -123,6 +123,12 @@ TEST_F(DefectiveGatewayTest, CrashExcusesFailedConnectsOnItsOwnShard) {
   EXPECT_EQ(metrics.at(kUnexcusedConnectFailureCount), 0);
 }
 
+TEST_F(DefectiveGatewayTest, SlowGatewayThatLosesNothingGetsNoMorePackets) {
+  const double packet_rate = RunAndCheck().at(kPacketsPerS);
+  defects_.delay = 200ms;
+  EXPECT_NEAR(RunAndCheck().at(kPacketsPerS), packet_rate, 0.01 * packet_rate);
+}
+
 TEST_F(DefectiveGatewayTest, ShortOutageStallsOnlyAffectedFlows) {
   AddCrash();
   defects_.failover_time = 300ms;

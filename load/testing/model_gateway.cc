@@ -32,7 +32,8 @@ class ModelGateway final : public PacketOutput {
   void DeliverPackets(Micros now, Generator& generator) {
     now_ = now;
     for (const Packet& packet : std::exchange(queue_, {})) {
-      delayed_packets_.emplace(now + Micros(random_.DrawBelow(defects_.jitter.count())), packet);
+      delayed_packets_.emplace(
+          now + defects_.delay + Micros(random_.DrawBelow(defects_.jitter.count())), packet);
     }
     while (!delayed_packets_.empty() && delayed_packets_.begin()->first <= now) {
       Packet packet = delayed_packets_.extract(delayed_packets_.begin()).mapped();

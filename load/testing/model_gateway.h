@@ -23,7 +23,8 @@ struct GatewayDefects {
   Interval refusal_interval;
   // Any TCP segment creates a session, not only a SYN.
   bool adopts_unknown_flows = false;
-  // Each packet is delayed by a random time below this.
+  // Each packet is delayed by `delay`, and by a random time below `jitter`.
+  Micros delay{};
   Micros jitter{};
   // The generator's thread spends this long on each packet that it sends.
   Micros packet_send_time{};

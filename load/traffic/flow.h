@@ -7,6 +7,7 @@
 
 #include "base/ids.h"
 #include "load/record/run_record.h"
+#include "load/traffic/round_trip_estimator.h"
 #include "load/workload/population.h"
 
 namespace shardnat::load {
@@ -63,6 +64,7 @@ struct Stream {
   Micros undelivered_since = kNoTime;
 
   // At the sender.
+  RoundTripEstimator round_trip;
   uint32_t sent_count = 0;
   uint32_t acknowledged_count = 0;
   uint32_t next_sequence = 0;

@@ -7,7 +7,6 @@ namespace {
 
 // A SYN or SYN-ACK is repeated after 1, 3 and 7 s, and is abandoned at kConnectTimeout.
 constexpr std::array<Micros, 4> kHandshakeTimeouts = {1s, 2s, 4s, 3s};
-constexpr Micros kBaseRetransmitTimeout = 200ms;
 constexpr uint32_t kReorderWindow = std::numeric_limits<decltype(Stream::reordered_mask)>::digits;
 
 // Returns segment `index` of the stream of `sender`, without its sequence numbers.
@@ -23,7 +22,7 @@ uint32_t GetSequenceLength(const Message& segment) {
 
 Micros GetRetransmitTimeout(const Flow& flow, const Stream& stream) {
   if (stream.acknowledged_count == 0) return kHandshakeTimeouts[stream.retransmit_count];
-  return (kBaseRetransmitTimeout + flow.server->round_trip) * (1 << stream.retransmit_count);
+  return stream.round_trip.GetTimeout(flow.server->round_trip) * (1 << stream.retransmit_count);
 }
 
 bool IsFinished(const Stream& stream) {
@@ -58,6 +57,7 @@ void TcpScript::StartExchange(Micros now, Flow& flow) {
 void TcpScript::RetransmitSegments(Micros now, Flow& flow, Side sender) {
   Stream& stream = flow.GetStream(sender);
   ++stream.retransmit_count;
+  stream.round_trip.CancelSample();
   if (stream.acknowledged_count == 0 && stream.retransmit_count == kHandshakeTimeouts.size()) {
     // A server stops repeating its SYN-ACK, but still accepts a later ACK.
     if (sender == Side::kVm) context_.FailConnect(now, flow);
@@ -125,7 +125,10 @@ void TcpScript::SendNextSegment(Micros now, Flow& flow, Side sender) {
       later_transmission_times_[{flow.handle.index, sender, segment.index}] = now;
     }
   }
-  if (was_acknowledged) RestartRetransmitTimer(now, flow, sender);
+  if (was_acknowledged) {
+    stream.round_trip.StartSample(now);
+    RestartRetransmitTimer(now, flow, sender);
+  }
   TransmitSegment(now, flow, segment);
 }
 
@@ -158,6 +161,7 @@ void TcpScript::ProcessAcknowledgment(Micros now, Flow& flow, const Message& mes
   Stream& stream = flow.GetStream(receiver);
   if (message.acknowledged_count <= stream.acknowledged_count) return;
   const bool is_first = std::exchange(stream.acknowledged_count, message.acknowledged_count) == 0;
+  stream.round_trip.FinishSample(now);
   RestartRetransmitTimer(now, flow, receiver);
   if (is_first && receiver == Side::kServer) CompleteHandshake(now, flow, receiver);
 }
