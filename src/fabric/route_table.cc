@@ -42,7 +42,8 @@ void RouteTable::SetAnnouncements(Time now, wire::PeerId peer, Route route,
                              record.prefix,
                              {record.epoch, record.generation},
                              record.role,
-                             record.is_confirmed});
+                             record.is_confirmed,
+                             record.is_partial});
   }
   std::ranges::sort(slices);
   slices.erase(std::unique(slices.begin(), slices.end()), slices.end());
@@ -262,7 +263,9 @@ const RouteTable::Announcement* RouteTable::FindBestRoute(
   const auto get_rank = [&](const Announcement& announcement) {
     tunnel::NextHopState state = next_hops_.GetState(announcement.route.next_hop);
     if (is_congested_ && state.IsUp()) state.health = PathHealth::kHealthy;
-    return std::tuple(state.IsUp(), state.only_translates,
+    const bool translates_every_session =
+        (state.IsUp() || state.only_translates) && !announcement.is_partial;
+    return std::tuple(translates_every_session, state.IsUp(), state.only_translates,
                       announcement.has_link && !state.only_translates, announcement.version,
                       state.health, announcement.route.next_hop != avoided,
                       announcement.role == RouteRole::kOwner);

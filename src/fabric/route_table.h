@@ -90,6 +90,7 @@ class RouteTable {
     wire::RecordVersion version;
     wire::RouteRole role{};
     bool is_confirmed = true;
+    bool is_partial = false;
     bool has_link = true;
   };
 

@@ -181,7 +181,7 @@ std::optional<Route> Replica::GetRoute(Time now) const {
   // The buddy can learn of a write before the owner, and must not outrank it meanwhile.
   if (follower_) {
     return Route{epoch, follower_->GetRouteGeneration(), /*is_owner=*/false,
-                 follower_->IsConfirmed(now)};
+                 follower_->IsConfirmed(now), GetRole() == Role::kPartialBuddy};
   }
   if (owner_->IsHandingOff()) return Route{epoch};
   // Without the store the roles cannot change, but the buddy can translate the established flows.

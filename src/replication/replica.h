@@ -29,6 +29,9 @@ struct Route {
   // The replica has a lease, and Settings::confirmation_timeout has not passed since its renewal.
   // Otherwise it probably cannot serve new flows, and a router prefers another path.
   bool is_confirmed = true;
+  // The replica lacks sessions. So it ranks below every other whose XDP program answers, even one
+  // whose process is paused or dead.
+  bool is_partial = false;
 
   bool operator==(const Route&) const = default;
 };

@@ -13,15 +13,17 @@ namespace {
 // Also restores routes that another program has removed.
 constexpr Duration kRefreshInterval = 1s;
 constexpr uint32_t kMaxMetric = 2'000'000'000;
+// Added to the metrics of a shard that only translates, which keeps their order.
+constexpr uint32_t kDemotion = kMaxMetric + 2;
+// Worse than every demoted metric.
+constexpr uint32_t kPartialBuddyMetric = 2 * kDemotion;
 
 // The lowest metric wins: that of the latest record, and then the owner's.
 uint32_t GetMetric(const wire::Announcement& announcement) {
+  if (announcement.is_partial) return kPartialBuddyMetric;
   return kMaxMetric - 2 * std::min(announcement.generation, kMaxMetric / 2 - 1) -
          (announcement.role == wire::RouteRole::kOwner ? 1 : 0);
 }
-
-// Added to the metrics of a shard that only translates, which keeps their order.
-constexpr uint32_t kDemotion = kMaxMetric + 2;
 
 absl::Status DemoteRoutes(const io::RouteExporter& exporter) {
   return exporter.ChangeMetrics(

@@ -359,7 +359,8 @@ void HostedSlice::AnnounceRoute() {
   context_.announcer.Announce({record.id, record.prefix, route->epoch,
                                route->is_owner ? wire::RouteRole::kOwner : wire::RouteRole::kBackup,
                                static_cast<uint32_t>(route->generation), route->is_confirmed,
-                               context_.config.replication.lease, announced_prefixes_});
+                               context_.config.replication.lease, announced_prefixes_,
+                               route->is_partial});
 }
 
 Time HostedSlice::GetOldestHeldArrival() const {

@@ -27,6 +27,7 @@ std::string EncodeState(const ShardState& state) {
     entry.set_epoch(announcement.epoch);
     entry.set_is_backup(announcement.role == RouteRole::kBackup);
     entry.set_is_confirmed(announcement.is_confirmed);
+    entry.set_is_partial(announcement.is_partial);
     entry.set_generation(announcement.generation);
     entry.set_lease_ms(announcement.lease / 1ms);
     for (const Ipv4Prefix prefix : announcement.added_prefixes) {
@@ -63,6 +64,7 @@ std::optional<ShardState> DecodeShardState(Bytes bytes) {
                                    entry.is_backup() ? RouteRole::kBackup : RouteRole::kOwner,
                                    entry.generation(), entry.is_confirmed(),
                                    entry.lease_ms() * 1ms});
+    state.announcements.back().is_partial = entry.is_partial();
     for (const proto::Announcement::Prefix& added : entry.added_prefixes()) {
       const auto added_prefix = DecodeAnnouncedPrefix(added.base(), added.length());
       if (!added_prefix) return std::nullopt;

@@ -36,6 +36,7 @@ struct Announcement {
   Duration lease{};          // The longest that its fast path translates after its worker stops.
   // The further prefixes of an address group. The list of one slice only grows.
   std::vector<Ipv4Prefix> added_prefixes{};
+  bool is_partial = false;  // See replication::Route.
 
   bool operator==(const Announcement&) const = default;
 };
