@@ -699,8 +699,8 @@ end:
             read_record(ID))
   :: ACTION(HAS(RESETS) && IS_WRITABLE && MAY_SWAP && ID == 2 && record.owner < 2 && record.buddy < 2 &&
             !HAS(PARTIALS), apply_reset(ID))
-  :: ACTION(HAS(RESETS) && IS_WRITABLE && record.is_partial && ID == 1 && record.owner != ID &&
-            record.buddy != ID, apply_reset(ID))
+  /* By the partial buddy, the operator or release 0.7.0, even if that buddy has become whole. */
+  :: ACTION(HAS(RESETS) && IS_WRITABLE && record.is_partial && record.owner != ID, apply_reset(ID))
 
   /* A replica discards its table once no record can name it. */
   :: ACTION(HAS(PARTIALS) && ID != record.owner && ID != record.buddy && ID != proposed_buddy &&
