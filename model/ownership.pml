@@ -644,9 +644,11 @@ end:
   (IS_OWNER(ID) && SELF.learner == NOBODY && !SELF.replacing && f != ID && f != SELF.view.buddy && \
    !IS_GONE(f))
 
+/* An unfinished snapshot ends behind every record so far, so its learner need not have acked one. */
 #define MAY_PROPOSE                                                                   \
   (SELF.learner != NOBODY && !SELF.replacing && SELF.preparing && \
-   (HAS_ACK(ID, SELF.learner) || !RULE(LEARNER_CATCHES_UP) || LACKS_ONLY_CREATE(SELF.learner)))
+   (HAS_ACK(ID, SELF.learner) || !RULE(LEARNER_CATCHES_UP) || LACKS_ONLY_CREATE(SELF.learner) || \
+    shard[SELF.learner].stream == ID))
 /* The learner needs only the committed records. Only PARTIAL_LEASE_WAITS depends on the difference. */
 #define LACKS_ONLY_CREATE(f) \
   (HAS(PARTIALS) && SELF.port == CREATING && IS_WHOLE(f) && shard[f].port == FREE)

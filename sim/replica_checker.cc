@@ -177,7 +177,8 @@ void ReplicaChecker::CheckNoLeaseCoversAnotherFlow(SliceId slice, const Flow& fl
     const Node shard = Node::Shard(index);
     for (const slice::SessionInfo& session :
          cluster_.ListSessions(shard, slice, {.public_endpoint = flow.public_endpoint})) {
-      if (session.state == "pending" || session.state == "deleting" ||
+      // A dormant session translates again only after a commit, or a proof of ownership.
+      if (session.state == "pending" || session.state == "dormant" || session.state == "deleting" ||
           session.state == "unconfirmed" || (session.flow == flow.key && session.vm == flow.vm) ||
           !cluster_.GetReplicaStatus(shard, slice)->may_translate) {
         continue;

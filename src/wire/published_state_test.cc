@@ -9,7 +9,9 @@ constexpr Ipv4Address kBase = Ipv4Address::FromOctets(198, 18, 0, 4);
 
 TEST(PublishedStateTest, ShardStateKeepsEveryField) {
   const ShardState state{
-      7, {{SliceId{3}, {kBase, 30}, 5, RouteRole::kBackup, 9}, {SliceId{4}, {kBase, 32}, 1}}};
+      7,
+      {{SliceId{3}, {kBase, 30}, 5, RouteRole::kBackup, 9},
+       {.slice = SliceId{4}, .prefix = {kBase, 32}, .epoch = 1, .is_partial = true}}};
   const ShardState decoded = DecodeShardState(AsBytes(EncodeState(state))).value();
   EXPECT_EQ(decoded.map_version, 7);
   EXPECT_EQ(decoded.announcements, state.announcements);
