@@ -482,6 +482,8 @@ TEST_F(FailedConnectTest, CauseIsTheFirstConditionThatHeldOnTheHome) {
     return causes.at("lost_first_packet_count").begin()->first;
   };
   EXPECT_EQ(get_cause(), "unknown");
+  AddFlow(12'700ms, 13s, 1).start = 12'500ms;
+  EXPECT_EQ(get_cause(), "slow_path");
   AddEvent(Action::kPause, {11s, 13s}, {Role::kRouter, {0}, true});
   EXPECT_EQ(get_cause(), "other_fault");
   record_.slice_samples[1].has_referrals = true;

@@ -9,6 +9,8 @@ namespace {
 constexpr Micros kMaxCommitWait = 600ms;
 constexpr Micros kMinSilence = 400ms;
 constexpr double kMinWidespreadFraction = 0.25;
+constexpr Micros kMinSlowDelay = 200ms;
+constexpr int kMinSlowPercentage = 25;
 
 // Whether `fault` was in effect, or a crashed node absent, at some time in `interval`.
 bool IsInEffect(const ObservedRun& run, const Fault& fault, Interval interval) {
@@ -16,9 +18,31 @@ bool IsInEffect(const ObservedRun& run, const Fault& fault, Interval interval) {
   return interval.Overlaps({fault.interval.begin, end + kTransitMargin});
 }
 
+// Collective. Returns each slice with the seconds in which many of its first packets were slow.
+std::set<std::pair<Ipv4Address, int64_t>> FindSlowSeconds(const ObservedRun& run) {
+  const std::map<Ipv4Address, size_t> slices = run.GetRoutes().NumberPrefixes();
+  const int64_t second_count = run.GetWorkload().phases.GetEnd() / 1s + 1;
+  // 100 for each slow flow, less kMinSlowPercentage for each flow.
+  std::vector<int64_t> scores(slices.size() * second_count);
+  for (const FlowRecord& flow : run.GetRecord().flows) {
+    const auto slice = run.GetRoutes().FindPrefix(flow.public_address);
+    if (!slice || flow.has_lost_first_packet || flow.start / 1s >= second_count) continue;
+    scores[slices.at(slice->base) * second_count + flow.start / 1s] +=
+        (flow.admit - flow.start >= kMinSlowDelay ? 100 : 0) - kMinSlowPercentage;
+  }
+  run.GetParts().SumRows(scores);
+  std::set<std::pair<Ipv4Address, int64_t>> slow_seconds;
+  for (const auto& [slice, index] : slices) {
+    for (int64_t second = 0; second < second_count; ++second) {
+      if (scores[index * second_count + second] > 0) slow_seconds.emplace(slice, second);
+    }
+  }
+  return slow_seconds;
+}
+
 }  // namespace
 
-LossCauses::LossCauses(const ObservedRun& run) : run_(run) {
+LossCauses::LossCauses(const ObservedRun& run) : run_(run), slow_seconds_(FindSlowSeconds(run)) {
   const RunRecord& record = run.GetRecord();
   const std::map<Ipv4Address, size_t> slices = run.GetRoutes().NumberPrefixes();
   const size_t bucket_count = GetBucketIndex(run.GetWorkload().phases.GetEnd()) + 1;
@@ -58,7 +82,9 @@ Cause LossCauses::FindCause(const FlowRecord& flow, Micros time) const {
   const std::string name = FindFlowCause(flow, interval);
   if (!name.empty()) return create_cause(name, first_slice);
   const size_t bucket = std::min(GetBucketIndex(time), has_widespread_loss_.size() - 1);
-  return create_cause(has_widespread_loss_[bucket] ? "widespread_loss" : "unknown", first_slice);
+  if (has_widespread_loss_[bucket]) return create_cause("widespread_loss", first_slice);
+  const bool is_slow = slow_seconds_.contains({first_slice, time / 1s});
+  return create_cause(is_slow ? "slow_path" : "unknown", first_slice);
 }
 
 std::string LossCauses::FindSliceCause(Ipv4Address slice, Interval interval,

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -22,6 +22,7 @@ namespace shardnat::load {
 //   other_fault                            A fault of a router, of etcd or of all shards.
 //   generator_late                         The flow's generator was over 1 s behind its schedule.
 //   widespread_loss                        Over a quarter of the slices lost live flows' packets.
+//   slow_path                              Over a quarter of the slice's first packets took 200 ms.
 //   unknown
 class LossCauses {
  public:
@@ -50,7 +51,8 @@ class LossCauses {
   bool IsSilent(int shard, Interval interval) const;
 
   const ObservedRun& run_;
-  std::vector<bool> has_widespread_loss_;  // One for each kBucketDuration.
+  std::set<std::pair<Ipv4Address, int64_t>> slow_seconds_;  // By slice.
+  std::vector<bool> has_widespread_loss_;                   // One for each kBucketDuration.
 };
 
 }  // namespace shardnat::load
