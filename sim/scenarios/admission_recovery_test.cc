@@ -69,5 +69,33 @@ TEST(AdmissionRecoveryTest, NewLedgersOfWaitingFlowsDoNotWaitForPacedGrants) {
   EXPECT_LE(max_delay / 1ms, 100);
 }
 
+TEST(AdmissionRecoveryTest, BusyWorkersRefuseNoFlowOfThousandsOfCappedTenants) {
+  constexpr int kTenantCount = 3000;
+  Scenario sim({.host_count = 1,
+                .tenant_count = kTenantCount,
+                .slices_per_shard = 4,
+                .announcing_host_count = 0});
+  for (int tenant = 1; tenant <= kTenantCount; ++tenant) {
+    sim.administrator().SetTenantSettings(sim.GetVm(tenant).tenant, {.session_cap = 1'000'000});
+  }
+  sim.RunFor(4s);
+  for (int shard = 0; shard < 4; ++shard) {
+    sim.cluster().GetWorker(Node::Shard(shard)).SetIterationDuration(10ms);
+  }
+  sim.RunFor(100ms);
+
+  sim.cluster().CrashNode(Node::Shard(0));
+  ASSERT_TRUE(sim.administrator().DrainShard(Node::Shard(1)).ok());
+  for (int count = 0; count < 2000; ++count) {
+    const int tenant = 1 + count * 7 % kTenantCount;
+    sim.traffic().OpenFlow(sim.PlaceOnSlice({sim.GetVm(tenant)}, static_cast<SliceId>(count % 4)));
+    sim.RunFor(500us);
+  }
+  sim.RunFor(1s);
+  for (const std::string reason : {"quota_unavailable", "overload", "buddy_unreachable"}) {
+    EXPECT_EQ(sim.cluster().GetCounter(kAllShards, "shard.refused." + reason), 0) << reason;
+  }
+}
+
 }  // namespace
 }  // namespace shardnat::sim

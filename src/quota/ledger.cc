@@ -9,9 +9,10 @@ namespace {
 // An account keeps at most two unused blocks, so all together keep at most half of the free quota.
 constexpr uint64_t kMinFreeBlocksPerSlice = 4;
 
-// For how many of the shortest retransmission intervals a new ledger asks a slice before it
-// proceeds without it. This outlasts a failover.
-constexpr uint64_t kSilentSliceIntervalCount = 8;
+// How long a new ledger asks a slice before it proceeds without it. This outlasts a failover.
+constexpr Duration kSilentSliceTimeout = 200ms;
+// Just below the interval at which an account repeats its Report.
+constexpr Duration kMinRequestInterval = 20ms;
 
 uint64_t SubtractSaturating(uint64_t left, uint64_t right) { return left - std::min(left, right); }
 
@@ -41,15 +42,20 @@ void Ledger::SetSlices(const SliceCapacities& slices) {
   }
 }
 
-void Ledger::HandleReport(SliceId slice, const Report& report) {
+void Ledger::AskSilentSlices(Time now) {
+  if (now < next_request_time_) return;
+  next_request_time_ = now + kMinRequestInterval;
+  start_time_ = std::min(start_time_, now);
+  for (auto& [slice, member] : members_) member.needs_grant |= !member.is_limit_known;
+}
+
+void Ledger::HandleReport(Time now, SliceId slice, const Report& report) {
   const auto found = members_.find(slice);
   if (found == members_.end()) return;
   Member& member = found->second;
   member.needs_grant = true;
   // A waiting packet must not depend on the paced retransmission of the first Grants.
-  if (report.waiting_count > 0 && !is_granting_) {
-    for (auto& [other_slice, other] : members_) other.needs_grant |= !other.is_limit_known;
-  }
+  if (report.waiting_count > 0 && !is_granting_) AskSilentSlices(now);
   if (report.term != term_ || report.cap > cap_ ||
       std::tie(report.epoch, report.sequence) <=
           std::tie(member.report.epoch, member.report.sequence)) {
@@ -59,25 +65,23 @@ void Ledger::HandleReport(SliceId slice, const Report& report) {
     inherited_limit_sum_ += report.limit;
     has_inherited_block_ |= report.block_size > 0;
   }
-  member = {.report = report, .limit = report.limit, .is_limit_known = true};
+  member = {.report = report, .limit = report.limit, .is_limit_known = true, .needs_grant = true};
 }
 
-bool Ledger::IssueGrants(uint64_t waited_interval_count, Outbox& outbox) {
-  const bool is_retransmission = waited_interval_count > 0;
-  waited_interval_count_ += waited_interval_count;
-  if (!is_granting_ && ShouldStartGranting()) {
-    is_granting_ = true;
-    for (auto& [slice, member] : members_) member.needs_grant |= member.report.block_size > 0;
-  }
+bool Ledger::IssueGrants(Time now, bool is_retransmission, Outbox& outbox) {
+  const uint64_t usable_cap = GetUsableCap();
   if (is_granting_) {
-    const uint64_t usable_cap = GetUsableCap();
     AdjustBlockSize(usable_cap);
-    RaiseLimits(usable_cap);
+  } else if (ShouldStartGranting(now)) {
+    StartGranting(usable_cap);
   }
+  RaiseLimits(usable_cap);
   const bool is_cap_reached = IsCapReached();
   bool has_unanswered_grant = false;
   for (auto& [slice, member] : members_) {
-    if (!IsUpToDate(member)) {
+    // An added slice holds no quota, and reports to all ledgers at its own pace.
+    const bool is_added = member.is_limit_known && member.report.term != term_;
+    if (HasStarted() && !is_added && !IsUpToDate(member)) {
       has_unanswered_grant = true;
       member.needs_grant |= is_retransmission;
     }
@@ -97,15 +101,26 @@ bool Ledger::IssueGrants(uint64_t waited_interval_count, Outbox& outbox) {
   return has_unanswered_grant;
 }
 
-bool Ledger::ShouldStartGranting() const {
+bool Ledger::ShouldStartGranting(Time now) const {
   bool has_silent_slice = false;
   bool has_waiting_packet = false;
   for (const auto& [slice, member] : members_) {
     has_silent_slice |= !member.is_limit_known;
     has_waiting_packet |= member.report.waiting_count > 0;
   }
-  return !has_silent_slice ||
-         (has_waiting_packet && waited_interval_count_ >= kSilentSliceIntervalCount);
+  return !has_silent_slice || (has_waiting_packet && now - kSilentSliceTimeout >= start_time_);
+}
+
+// Slices that keep their block size need no further message.
+void Ledger::StartGranting(uint64_t usable_cap) {
+  is_granting_ = true;
+  for (const auto& [slice, member] : members_) {
+    block_size_ = std::max<uint64_t>(block_size_, member.report.block_size);
+  }
+  AdjustBlockSize(usable_cap);
+  for (auto& [slice, member] : members_) {
+    member.needs_grant |= member.report.block_size != block_size_;
+  }
 }
 
 // A silent slice holds no more sessions than it has ports, and none of the quota that an earlier
@@ -139,7 +154,7 @@ void Ledger::RaiseLimits(uint64_t usable_cap) {
   // Waiting packets are served before any slice gets a spare block.
   for (const uint64_t spare : {uint64_t{0}, block_size_}) {
     for (auto& [slice, member] : members_) {
-      if (!member.is_limit_known) continue;
+      if (member.report.term != term_) continue;
       const uint64_t amount =
           std::min(available, SubtractSaturating(GetDemand(member.report) + spare, member.limit));
       member.limit += amount;

@@ -10,11 +10,15 @@ namespace {
 
 // These bound the duration of one Poll().
 constexpr int kMaxReportsPerPoll = 512;
-constexpr int kMaxLedgersPerPoll = 16;
+constexpr size_t kMaxLedgerMembersPerPoll = 4096;
 constexpr size_t kMaxLimitChangesPerPoll = 256;
 
-// The average number of paced entries per retransmission interval, for any number of tenants.
-constexpr size_t kPacedEntriesPerInterval = 25;
+// The average interval between two paced entries of one kind, for any number of tenants.
+constexpr Duration kEntrySpacing = 1ms;
+// A change of the map can lose the Reports of all tenants with waiting packets at once.
+constexpr int64_t kRequestBurstSize = 1024;
+// The first Grants of these many ledgers share a datagram to each slice.
+constexpr int kLedgersPerStart = 20;
 
 // A first packet can wait for two of these.
 constexpr Duration kMaxRetransmissionInterval = 400ms;
@@ -32,7 +36,9 @@ QuotaManager::QuotaManager(SliceId slice, Epoch epoch, const QuotaSettings& sett
       log_(log),
       delegate_(delegate),
       gate_(log),
-      term_(Term{epoch} << 32) {}
+      term_(Term{epoch} << 32),
+      request_pacer_(kEntrySpacing, kRequestBurstSize),
+      background_pacer_(kEntrySpacing, Pacer::kMinBatchSize) {}
 
 void QuotaManager::SetMap(MapVersion version, SliceCapacities slices) {
   if (version <= map_version_) return;
@@ -48,7 +54,6 @@ void QuotaManager::SetMap(MapVersion version, SliceCapacities slices) {
   gate_.Clear();
   ++term_;
   for (auto& [id, ledger] : ledgers_) ledger.SetSlices(slices_);
-  absl::btree_set<TenantId> moved_tenants;
   for (auto& [id, tenant] : tenants_) {
     PlaceLedger(id, tenant.limits.session_cap);
     if (ring_.IsEmpty()) continue;
@@ -59,16 +64,16 @@ void QuotaManager::SetMap(MapVersion version, SliceCapacities slices) {
     }
     if (!tenant.account) continue;
     tenant.account->ResetTerm();
-    moved_tenants.insert(id);
+    // A ledger that has moved asks every slice by itself.
+    if (!is_consecutive) ScheduleAnnouncement(id);
   }
-  for (const TenantId id : moved_tenants) unannounced_accounts_.PushTenant(id, Time::min());
 }
 
 void QuotaManager::SetLimits(LimitsByTenant limits) {
-  if (pending_limits_) {
-    for (const auto& [id, new_limits] : limits) (*pending_limits_)[id] = new_limits;
-  } else {
+  if (pending_limits_.empty()) {
     pending_limits_ = std::move(limits);
+  } else {
+    for (const auto& [id, new_limits] : limits) pending_limits_[id] = new_limits;
   }
   if (!IsAwaitingFirstBuddy()) ApplyPendingLimits();
 }
@@ -78,32 +83,34 @@ bool QuotaManager::IsAwaitingFirstBuddy() const {
 }
 
 void QuotaManager::ApplyPendingLimits() {
-  if (!pending_limits_) return;
-  LimitsByTenant limits;
-  while (limits.size() < kMaxLimitChangesPerPoll && !pending_limits_->empty()) {
-    limits.insert(pending_limits_->extract(pending_limits_->begin()));
+  for (size_t count = 0; count < kMaxLimitChangesPerPoll && !pending_limits_.empty(); ++count) {
+    const auto node = pending_limits_.extract(pending_limits_.begin());
+    ApplyLimits(node.key(), node.mapped());
   }
-  if (pending_limits_->empty()) pending_limits_.reset();
+}
+
+void QuotaManager::ApplyPendingLimits(TenantId id) {
+  if (const auto node = pending_limits_.extract(id)) ApplyLimits(id, node.mapped());
+}
+
+void QuotaManager::ApplyLimits(TenantId id, Limits limits) {
   ++term_;
-  for (auto [id, new_limits] : limits) {
-    if (new_limits == Limits{}) {
-      tenants_.erase(id);
-      ledgers_.erase(id);
-      continue;
-    }
-    if (new_limits.session_cap > kMaxSessionCap) new_limits.session_cap = kMaxSessionCap;
-    Tenant& tenant = tenants_[id];
-    if (new_limits.session_cap != tenant.limits.session_cap) {
-      SetSessionCap(id, tenant, new_limits.session_cap);
-    }
-    if (new_limits.new_flows_per_second != tenant.limits.new_flows_per_second) {
-      const uint64_t rate = std::min(new_limits.new_flows_per_second.value_or(0), kMaxRate);
-      tenant.rate_account = rate == 0 ? nullptr : std::make_unique<RateAccount>(id, rate);
-      if (tenant.ledger_bucket) delegate_.SetBucketFullTime(id, Time::min());
-      tenant.ledger_bucket = rate == 0 ? nullptr : std::make_unique<RateLimiter>(rate);
-    }
-    tenant.limits = new_limits;
+  if (limits == Limits{}) {
+    tenants_.erase(id);
+    ledgers_.erase(id);
+    return;
   }
+  if (limits.session_cap > kMaxSessionCap) limits.session_cap = kMaxSessionCap;
+  Tenant& tenant = tenants_[id];
+  if (limits.session_cap != tenant.limits.session_cap)
+    SetSessionCap(id, tenant, limits.session_cap);
+  if (limits.new_flows_per_second != tenant.limits.new_flows_per_second) {
+    const uint64_t rate = std::min(limits.new_flows_per_second.value_or(0), kMaxRate);
+    tenant.rate_account = rate == 0 ? nullptr : std::make_unique<RateAccount>(id, rate);
+    if (tenant.ledger_bucket) delegate_.SetBucketFullTime(id, Time::min());
+    tenant.ledger_bucket = rate == 0 ? nullptr : std::make_unique<RateLimiter>(rate);
+  }
+  tenant.limits = limits;
 }
 
 void QuotaManager::SetSessionCap(TenantId id, Tenant& tenant, std::optional<uint64_t> cap) {
@@ -119,7 +126,12 @@ void QuotaManager::SetSessionCap(TenantId id, Tenant& tenant, std::optional<uint
   } else {
     tenant.account->SetCap(*cap, session_count);
   }
-  unannounced_accounts_.PushTenant(id, Time::min());
+  ScheduleAnnouncement(id);
+}
+
+void QuotaManager::ScheduleAnnouncement(TenantId id) {
+  // Otherwise the next map does it.
+  if (!ring_.IsEmpty()) unannounced_accounts_.emplace(ring_.FindLedgerSlice(id), id);
 }
 
 void QuotaManager::PlaceLedger(TenantId id, std::optional<uint64_t> cap) {
@@ -127,8 +139,9 @@ void QuotaManager::PlaceLedger(TenantId id, std::optional<uint64_t> cap) {
     ledgers_.erase(id);
     return;
   }
-  ledgers_.try_emplace(id, id, term_, *cap, slices_).first->second.SetCap(*cap);
-  due_ledgers_.insert(id);
+  Ledger& ledger = ledgers_.try_emplace(id, id, term_, *cap, slices_).first->second;
+  ledger.SetCap(*cap);
+  (ledger.HasStarted() ? due_ledgers_ : unstarted_ledgers_).insert(id);
 }
 
 QuotaManager::Tenant* QuotaManager::FindTenant(TenantId id) {
@@ -137,7 +150,7 @@ QuotaManager::Tenant* QuotaManager::FindTenant(TenantId id) {
 }
 
 Verdict QuotaManager::CheckNewFlow(Time now, TenantId id) const {
-  if (pending_limits_ && pending_limits_->contains(id)) return Verdict::kNeedsGrant;
+  if (pending_limits_.contains(id)) return Verdict::kNeedsGrant;
   const auto found = tenants_.find(id);
   if (found == tenants_.end()) return Verdict::kAllowed;
   const Tenant& tenant = found->second;
@@ -177,6 +190,7 @@ void QuotaManager::RecordCountChange(TenantId id) {
 }
 
 void QuotaManager::RecordWaitingCountChange(TenantId id) {
+  ApplyPendingLimits(id);
   const Tenant* tenant = FindTenant(id);
   if (tenant == nullptr) return;
   if (tenant->account) ScheduleReportIfNeeded(id, *tenant->account);
@@ -210,14 +224,19 @@ bool QuotaManager::HandleMessage(Time now, SliceId source, Bytes bytes) {
 void QuotaManager::DispatchMessage(Time now, const ReceivedMessage& received) {
   if (ring_.IsEmpty()) return;
   for (const Entry& entry : received.message.entries) {
-    std::visit([&](const auto& value) { HandleEntry(now, received.source, value); }, entry);
+    std::visit(
+        [&](const auto& value) {
+          ApplyPendingLimits(value.tenant);
+          HandleEntry(now, received.source, value);
+        },
+        entry);
   }
 }
 
-void QuotaManager::HandleEntry(Time /*now*/, SliceId source, const Report& report) {
+void QuotaManager::HandleEntry(Time now, SliceId source, const Report& report) {
   const auto ledger = ledgers_.find(report.tenant);
   if (ledger == ledgers_.end()) return;
-  ledger->second.HandleReport(source, report);
+  ledger->second.HandleReport(now, source, report);
   due_ledgers_.insert(report.tenant);
 }
 
@@ -275,20 +294,20 @@ Time QuotaManager::Poll(Time now) {
   if (ring_.IsEmpty()) return kNever;
   // Until a new owner has a buddy, answers would only overflow the queue of its gate.
   if (IsAwaitingFirstBuddy()) return kNever;
-  if (pending_limits_) {
-    ApplyPendingLimits();
-    return now;  // Waiting packets are retried first.
-  }
+  const bool had_pending_limits = !pending_limits_.empty();
+  ApplyPendingLimits();
   while (const auto received = gate_.PopMessage()) DispatchMessage(now, *received);
   ExpireRateRequests(now);
+  StartLedgers(now);
   SendDueEntries(now);
-  if (now >= GetPacedDeadline()) SendPacedEntries(now);
+  SendPacedEntries(now);
   if (now >= next_previous_balance_time_) SendPreviousBalances(now);
   SendRateEntries(now);
   outbox_.FlushMessages({epoch_, map_version_}, [&](SliceId destination, Bytes message) {
     delegate_.SendQuotaMessage(destination, message);
   });
 
+  if (had_pending_limits) return now;  // Waiting packets are retried.
   if (!due_accounts_.empty() || !due_ledgers_.empty() || !due_rate_accounts_.empty()) return now;
   const Time rate_deadline = rate_requests_.empty()
                                  ? kNever
@@ -300,7 +319,8 @@ void QuotaManager::SendDueEntries(Time now) {
   for (int count = 0; count < kMaxReportsPerPoll && !due_accounts_.empty(); ++count) {
     SendReportIfNeeded(now, due_accounts_.extract(due_accounts_.begin()).value());
   }
-  for (int count = 0; count < kMaxLedgersPerPoll && !due_ledgers_.empty(); ++count) {
+  for (size_t count = 0; count < kMaxLedgerMembersPerPoll && !due_ledgers_.empty();
+       count += slices_.size()) {
     SendGrants(now, due_ledgers_.extract(due_ledgers_.begin()).value(),
                /*is_retransmission=*/false);
   }
@@ -313,28 +333,56 @@ Duration QuotaManager::GetRetransmissionInterval() const {
 }
 
 Time QuotaManager::GetPacedDeadline() const {
-  return std::max(
-      next_paced_time_,
-      std::min({requesting_accounts_.GetDeadline(), unanswered_accounts_.GetDeadline(),
-                unanswered_ledgers_.GetDeadline(), unannounced_accounts_.GetDeadline()}));
+  const Time background_time =
+      std::min({unanswered_accounts_.GetDeadline(), unanswered_ledgers_.GetDeadline(),
+                unannounced_accounts_.empty() ? kNever : Time::min()});
+  return std::min({std::max(request_pacer_.GetDeadline(), requesting_accounts_.GetDeadline()),
+                   std::max(background_pacer_.GetDeadline(), background_time),
+                   unstarted_ledgers_.empty() ? kNever : next_ledger_start_time_});
 }
 
 void QuotaManager::SendPacedEntries(Time now) {
-  size_t total_count = 0;
-  for (const auto& [queue, send] :
-       {std::pair(&requesting_accounts_, &QuotaManager::RetransmitReport),
-        std::pair(&unanswered_accounts_, &QuotaManager::RetransmitReport),
-        std::pair(&unanswered_ledgers_, &QuotaManager::RetransmitGrants),
-        std::pair(&unannounced_accounts_, &QuotaManager::SendReportIfNeeded)}) {
-    const size_t max_count = total_count + kPacedEntriesPerInterval;
-    while (total_count < max_count) {
-      const std::optional<TenantId> id = queue->PopDueTenant(now);
+  const auto retransmit = [&](RetryQueue& queue, auto send, size_t max_count) {
+    size_t count = 0;
+    while (count < max_count) {
+      const std::optional<TenantId> id = queue.PopDueTenant(now);
       if (!id) break;
-      total_count += (this->*send)(now, *id);
+      count += (this->*send)(now, *id);
     }
+    return count;
+  };
+  request_pacer_.RecordEntries(now,
+                               retransmit(requesting_accounts_, &QuotaManager::RetransmitReport,
+                                          request_pacer_.GetAllowance(now)));
+  const size_t max_count = background_pacer_.GetAllowance(now);
+  background_pacer_.RecordEntries(
+      now, retransmit(unanswered_accounts_, &QuotaManager::RetransmitReport, max_count));
+  background_pacer_.RecordEntries(
+      now, retransmit(unanswered_ledgers_, &QuotaManager::RetransmitGrants, max_count));
+  background_pacer_.RecordEntries(now, SendAnnouncements(now, max_count));
+}
+
+size_t QuotaManager::SendAnnouncements(Time now, size_t max_count) {
+  size_t count = 0;
+  while (count < max_count && !unannounced_accounts_.empty()) {
+    count += SendReportIfNeeded(
+        now, unannounced_accounts_.extract(unannounced_accounts_.begin()).value().second);
   }
-  next_paced_time_ =
-      now + Duration(settings_.retransmission_interval * total_count / kPacedEntriesPerInterval);
+  return count;
+}
+
+void QuotaManager::StartLedgers(Time now) {
+  if (now < next_ledger_start_time_ || !pending_limits_.empty()) return;
+  int count = 0;
+  while (count < kLedgersPerStart && !unstarted_ledgers_.empty()) {
+    const auto found =
+        ledgers_.find(unstarted_ledgers_.extract(unstarted_ledgers_.begin()).value());
+    if (found == ledgers_.end() || found->second.HasStarted()) continue;
+    found->second.AskSilentSlices(now);
+    due_ledgers_.insert(found->first);
+    ++count;
+  }
+  next_ledger_start_time_ = now + count * std::ssize(slices_) * kEntrySpacing;
 }
 
 void QuotaManager::SendReport(Time now, const Report& report) {
@@ -368,8 +416,7 @@ size_t QuotaManager::SendGrants(Time now, TenantId id, bool is_retransmission) {
   const auto ledger = ledgers_.find(id);
   if (ledger == ledgers_.end()) return 0;
   const size_t old_count = outbox_.GetEntryCount();
-  const Duration wait_time = is_retransmission ? GetRetransmissionInterval() : 0s;
-  if (ledger->second.IssueGrants(wait_time / settings_.retransmission_interval, outbox_)) {
+  if (ledger->second.IssueGrants(now, is_retransmission, outbox_)) {
     unanswered_ledgers_.PushTenant(id, now + GetRetransmissionInterval());
   }
   return outbox_.GetEntryCount() - old_count;

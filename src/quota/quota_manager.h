@@ -14,6 +14,7 @@
 #include "quota/ledger.h"
 #include "quota/ledger_ring.h"
 #include "quota/message_gate.h"
+#include "quota/pacer.h"
 #include "quota/rate_account.h"
 #include "quota/retry_queue.h"
 
@@ -72,7 +73,7 @@ class QuotaManager {
   // `slices` are all slices that can hold a session under map `version`.
   void SetMap(MapVersion version, SliceCapacities slices);
   // Changes only the tenants in `limits`, and takes time for each. A new owner defers that until it
-  // has a buddy, so that it does not lengthen the stall of a takeover.
+  // has a buddy, so that it does not lengthen the stall of a takeover. Tenants in use come first.
   void SetLimits(LimitsByTenant limits);
 
   void PrefetchTenant(TenantId id) const { PrefetchElement(tenants_, id); }
@@ -101,8 +102,12 @@ class QuotaManager {
 
   bool IsAwaitingFirstBuddy() const;
   void ApplyPendingLimits();
+  // For a tenant that a waiting packet or a message needs now.
+  void ApplyPendingLimits(TenantId id);
+  void ApplyLimits(TenantId id, Limits limits);
   Tenant* FindTenant(TenantId id);
   void SetSessionCap(TenantId id, Tenant& tenant, std::optional<uint64_t> cap);
+  void ScheduleAnnouncement(TenantId id);
   // Creates, updates or deletes the local ledger of `id`.
   void PlaceLedger(TenantId id, std::optional<uint64_t> cap);
   Demand GetDemand(TenantId id, const Account& account) const;
@@ -128,6 +133,8 @@ class QuotaManager {
   void SendReport(Time now, const Report& report);
   void SendDueEntries(Time now);
   void SendPacedEntries(Time now);
+  size_t SendAnnouncements(Time now, size_t max_count);
+  void StartLedgers(Time now);
   Duration GetRetransmissionInterval() const;
   Time GetPacedDeadline() const;
   void ExpireRateRequests(Time now);
@@ -146,7 +153,7 @@ class QuotaManager {
   SliceCapacities slices_;
   LedgerRing ring_;  // Empty while the map lacks this slice.
 
-  std::optional<LimitsByTenant> pending_limits_;
+  LimitsByTenant pending_limits_;
   absl::flat_hash_map<TenantId, Tenant> tenants_;  // Those with a limit.
   absl::btree_map<TenantId, Ledger> ledgers_;
   Term term_;  // For new ledgers. It rises with every change of the map or the limits.
@@ -158,10 +165,15 @@ class QuotaManager {
 
   // These are paced, because a failover makes them due for every tenant at once.
   RetryQueue requesting_accounts_;  // Their last Report has waiting packets.
+  Pacer request_pacer_;
   RetryQueue unanswered_accounts_;
   RetryQueue unanswered_ledgers_;
-  RetryQueue unannounced_accounts_;  // Their ledger has had no Report from this owner.
-  Time next_paced_time_ = Time::min();
+  // Their ledger has had no Report from this owner. In the order of the ledgers' slices, so that
+  // the Reports and all that follows from them fill their datagrams.
+  absl::btree_set<std::pair<SliceId, TenantId>> unannounced_accounts_;
+  Pacer background_pacer_;  // For the last three.
+  absl::btree_set<TenantId> unstarted_ledgers_;
+  Time next_ledger_start_time_;
 
   absl::btree_set<TenantId> due_rate_accounts_;  // They may have a request or a refund to send.
   std::deque<std::pair<Time, TenantId>> rate_requests_;  // With their send times, oldest first.

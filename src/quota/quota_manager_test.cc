@@ -36,8 +36,10 @@ struct Owner : QuotaDelegate {
         network(network),
         manager(slice, epoch, kSettings, log, *this) {}
 
-  uint32_t GetSessionCount(TenantId) const override { return session_count; }
-  uint32_t GetWaitingCount(TenantId) const override { return waiting_count; }
+  uint32_t GetSessionCount(TenantId id) const override { return id == kTenant ? session_count : 0; }
+  uint32_t GetWaitingCount(TenantId id) const override {
+    return has_flows_of_all_tenants ? 1 : id == kTenant ? waiting_count : 0;
+  }
   void RequestMap(MapVersion) override {}
   Time GetBucketFullTime(TenantId) const override { return bucket_full_time; }
   void SetBucketFullTime(TenantId, Time time) override { bucket_full_time = time; }
@@ -71,6 +73,7 @@ struct Owner : QuotaDelegate {
   uint32_t session_count = 0;
   uint32_t waiting_count = 0;
   uint32_t refused_count = 0;
+  bool has_flows_of_all_tenants = false;  // One each, which waits and is never admitted.
 };
 
 class Cluster {
@@ -97,8 +100,9 @@ class Cluster {
     }
   }
 
-  void SetLimits(Limits limits) {
-    limits_[kTenant] = limits;
+  void SetLimits(Limits limits) { SetAllLimits({{kTenant, limits}}); }
+  void SetAllLimits(LimitsByTenant limits) {
+    limits_ = std::move(limits);
     for (auto& [id, epochs] : owners_) epochs.back().manager.SetLimits(limits_);
     RunFor(100ms);
   }
@@ -276,6 +280,17 @@ TEST(QuotaManagerTest, FirstLedgerGrantsWhatExceedsTheCapacityOfASilentSlice) {
   EXPECT_EQ(cluster.GetTotal(&Owner::session_count), 50);
 }
 
+TEST(QuotaManagerTest, WaitingFlowFarBelowItsCapDoesNotWaitForASilentSlice) {
+  Cluster cluster(4);
+  cluster.SetLimits({.session_cap = 2 * kSliceCapacity});
+  const size_t ledger_index = cluster.GetLedgerIndex();
+  cluster.unreachable_slice = cluster.GetOwner(ledger_index + 1).slice;
+  cluster.DeposeOwner(ledger_index);
+  cluster.OpenFlows(ledger_index, 10);
+  cluster.RunFor(20ms);
+  EXPECT_EQ(cluster.GetTotal(&Owner::session_count), 10);
+}
+
 TEST(QuotaManagerTest, CapHoldsWhileLedgersRestartAndSlicesAreSilent) {
   constexpr uint32_t kCap = 1000;
   for (uint64_t seed = 0; seed < 100; ++seed) {
@@ -358,6 +373,71 @@ TEST(QuotaManagerTest, TrafficOfAnUnansweredOwnerIsBoundedAtFullScale) {
   for (const Envelope& envelope : network) byte_count += envelope.bytes.size();
   EXPECT_LT(network.size(), 12'000);
   EXPECT_LT(byte_count, 750'000);
+}
+
+LimitsByTenant MakeCaps(uint32_t tenant_count) {
+  LimitsByTenant limits;
+  for (uint32_t id = 1; id <= tenant_count; ++id) limits[TenantId{id}] = {.session_cap = 3200};
+  return limits;
+}
+
+TEST(QuotaManagerTest, NewOwnerOfManyTenantsSendsFewMessagesAndSpreadsThemOverTime) {
+  Cluster cluster(16);
+  cluster.SetAllLimits(MakeCaps(5000));
+  cluster.RunFor(7s);
+  const size_t initial_count = cluster.GetMessageCount();
+  cluster.DeposeOwner(0);
+  cluster.RunFor(200ms);
+  EXPECT_LT(cluster.GetMessageCount() - initial_count, 300);
+  cluster.RunFor(7s);
+  EXPECT_LT(cluster.GetMessageCount() - initial_count, 5000);
+  for (const auto& [id, limits] : MakeCaps(5000)) {
+    ASSERT_EQ(cluster.GetOwner(0).manager.CheckNewFlow(Time(), id), Verdict::kAllowed);
+  }
+}
+
+TEST(QuotaManagerTest, AddedSliceGetsTheGrantsOfManyTenantsAtItsOwnPace) {
+  Cluster cluster(16);
+  cluster.SetAllLimits(MakeCaps(5000));
+  cluster.RunFor(7s);
+  const size_t initial_count = cluster.GetMessageCount();
+  cluster.AddSlice();
+  cluster.RunFor(200ms);
+  EXPECT_LT(cluster.GetMessageCount() - initial_count, 300);
+  cluster.RunFor(7s);
+  for (const auto& [id, limits] : MakeCaps(5000)) {
+    ASSERT_EQ(cluster.GetOwner(16).manager.CheckNewFlow(Time(), id), Verdict::kAllowed);
+  }
+}
+
+TEST(QuotaManagerTest, LedgerAmongManyProceedsWithoutASilentSliceInTime) {
+  Cluster cluster(4);
+  cluster.SetAllLimits(MakeCaps(5000));
+  cluster.RunFor(7s);
+  const size_t ledger_index = cluster.GetLedgerIndex();
+  cluster.unreachable_slice = cluster.GetOwner(ledger_index + 1).slice;
+  cluster.DeposeOwner(ledger_index);
+  cluster.OpenFlows(ledger_index, 10);
+  cluster.RunFor(300ms);
+  EXPECT_EQ(cluster.GetTotal(&Owner::session_count), 10);
+}
+
+TEST(QuotaManagerTest, LostReportsOfManyWaitingTenantsAreRepeatedTogether) {
+  Cluster cluster(4);
+  const LimitsByTenant limits = MakeCaps(1000);
+  cluster.SetAllLimits(limits);
+  cluster.RunFor(2s);
+  cluster.DeposeOwner(0);
+  Owner& owner = cluster.GetOwner(0);
+  cluster.unreachable_slice = owner.slice;
+  owner.has_flows_of_all_tenants = true;
+  for (const auto& [id, unused] : limits) owner.manager.RecordWaitingCountChange(id);
+  cluster.RunFor(10ms);
+  cluster.unreachable_slice.reset();
+  cluster.RunFor(50ms);
+  for (const auto& [id, unused] : limits) {
+    ASSERT_EQ(owner.manager.CheckNewFlow(Time(), id), Verdict::kAllowed) << ToNumber(id);
+  }
 }
 
 TEST(QuotaManagerTest, RateLimitIsClusterWideForAnySpreadOverSlices) {
