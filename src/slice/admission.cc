@@ -11,8 +11,8 @@
 namespace shardnat::slice {
 namespace {
 
-// How many waiting packets one poll retries, and how many while the worker's input is backlogged.
-// Each is twice the worker's batch of first packets, so that a backlog ends during an overload too.
+// How many waiting packets one poll retries at least, and how many while the worker's input is
+// backlogged.
 constexpr int kRetryBudget = 64;
 constexpr int kMinRetryBudget = 8;
 constexpr int kBacklogSpeedup = 2;
@@ -120,6 +120,7 @@ void Admission::AdmitPacket(Time now, const TransitPacket& packet) {
   }
   Backlog& backlog = waiting_tenants_[tenant];
   if (obstacle) backlog.cause = cause.reason;
+  ++newly_queued_count_;
   quotas_.RecordWaitingCountChange(tenant);
 }
 
@@ -258,7 +259,9 @@ bool Admission::TakePacedTurn(Time now, const WaitingPacket& front) {
 
 Time Admission::Poll(Time now, InputState input_state) {
   next_retry_time_ = kNever;
-  int budget = input_state == InputState::kDrained ? kRetryBudget : kMinRetryBudget;
+  // However long an iteration takes, and also during an overload, a backlog shrinks.
+  int budget = std::max(input_state == InputState::kDrained ? kRetryBudget : kMinRetryBudget,
+                        kBacklogSpeedup * std::exchange(newly_queued_count_, 0));
   // The tenants take turns. One that cannot proceed gets no further turn in this poll.
   std::vector<TenantId> tenants;
   for (const auto& [tenant, backlog] : waiting_tenants_) tenants.push_back(tenant);

@@ -112,6 +112,7 @@ class Admission : private quota::QuotaDelegate {
   // Includes every tenant with a waiting packet.
   absl::btree_map<TenantId, Backlog> waiting_tenants_;
   Time next_retry_time_ = kNever;
+  int newly_queued_count_ = 0;  // Since the last Poll().
   TenantId last_served_tenant_{};
   bool is_retrying_ = false;  // The packet in AdmitPacket() has had its turn in the queue.
 };

@@ -89,6 +89,19 @@ TEST_F(SliceTest, BacklogIsAdmittedAtTwiceItsArrivalRate) {
   EXPECT_EQ(owner_.slice.GetSessionCount(), 800);
 }
 
+TEST_F(SliceTest, BacklogShrinksWhileEachPollFollowsManyNewFlows) {
+  constexpr int kFlowsPerPoll = 100;
+  int port = 0;
+  for (int poll = 0; poll < 30; ++poll, owner_.now += 10ms) {
+    owner_.log.has_buddy = poll >= 10;
+    for (int count = 0; count < kFlowsPerPoll; ++count) {
+      owner_.ReceiveFromVm(MakeSegment(kSyn, ++port));
+    }
+    owner_.slice.Poll(owner_.now, InputState::kBacklogged);
+  }
+  EXPECT_EQ(owner_.slice.GetSessionCount(), port);
+}
+
 TEST_F(SliceTest, CommitWithoutLeaseTranslatesNothing) {
   owner_.ReceiveFromVm(MakeSegment(kSyn));
   owner_.has_lease = false;
