@@ -1,7 +1,5 @@
 // First packets beyond a worker's capacity are refused, and cost nothing else.
 
-#include <gtest/gtest-spi.h>
-
 #include "sim/scenarios/scenario.h"
 
 namespace shardnat::sim {
@@ -106,8 +104,8 @@ TEST_P(OverloadTest, ShortBurstLosesNoPacket) {
 INSTANTIATE_TEST_SUITE_P(Protocols, OverloadTest,
                          testing::Values(Protocol::kTcp, Protocol::kUdp, Protocol::kIcmp));
 
-// A known issue. For 400 ms, half again as many flows arrive as the batches of a new home take. No
-// packet would wait for over 200 ms, and those of a stale host are processed at once.
+// For 400 ms, half again as many flows arrive as the batches of a new home take. No
+// packet waits for over 200 ms, and those of a stale host are processed at once.
 TEST(NewHomeTest, ShortBacklogRefusesNoFlow) {
   for (const Duration map_delay : {0s, 10s}) {
     Scenario sim({.shard_count = 3, .map_delay = map_delay});
@@ -127,8 +125,8 @@ TEST(NewHomeTest, ShortBacklogRefusesNoFlow) {
     sim.RunFor(1s);
 
     EXPECT_EQ(sim.cluster().GetCounter(kAllShards, "shard.lookup_relayed") > 0, map_delay > 0s);
-    const uint64_t refusal_count = sim.cluster().GetCounter(kAllShards, "shard.refused.overload");
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal_count, 0), "refusal_count");
+    EXPECT_EQ(sim.cluster().GetCounter(kAllShards, "shard.refused.overload"), 0);
+    for (const Flow& flow : sim.traffic().flows()) EXPECT_EQ(flow.undelivered_count, 0);
   }
 }
 

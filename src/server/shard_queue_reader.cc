@@ -13,6 +13,11 @@ constexpr Duration kMaxClockReadingAge = 5ms;
 // Within this time after a first packet that waits for its commit, the next ones wait for that ack.
 // They then share its iteration, and their Creates share the datagram of its commit notice.
 constexpr Duration kAckWaitTime = 200us;
+// A backlog of first packets gets time in proportion to the rest of an iteration, which snapshots
+// make ten times as long: 1/2 if the other input is drained, and 1/8 otherwise.
+constexpr int kDrainedTimeDivisor = 2;
+constexpr int kBackloggedTimeDivisor = 8;
+constexpr Duration kMaxFirstPacketTime = 2ms;
 
 // A queue also grows while the process is stopped. With a reading from before that, a packet would
 // pass the checks of its age and of the lease after a pause of any length. So this advances `now`.
@@ -94,9 +99,26 @@ bool ShardQueueReader::ReadFirstPackets(Time& now, InputState queue_state) {
     core_.ReceiveFromFastPath(
         now, [&](Time, shard::DataPath& path) { path.HandleFirstPacket(now, arrival_time, body); });
   };
-  return core_.ReadFirstPackets(now, queue_state, [&](size_t max_count) {
-    return first_packet_queue_.ReadRecords(max_count, handle_record);
-  });
+  const auto read_batch = [&] {
+    return core_.ReadFirstPackets(now, queue_state, [&](size_t max_count) {
+      return first_packet_queue_.ReadRecords(max_count, handle_record);
+    });
+  };
+  bool has_more = false;
+  if (backlog_suspension_time_ == kNever) {
+    has_more = read_batch();
+  } else {
+    const Time start_time = os::ReadClock();
+    const int divisor =
+        queue_state == InputState::kDrained ? kDrainedTimeDivisor : kBackloggedTimeDivisor;
+    const Time end_time = start_time + std::min((start_time - backlog_suspension_time_) / divisor,
+                                                kMaxFirstPacketTime);
+    do {
+      has_more = read_batch();
+    } while (core_.HasFirstPackets() && os::ReadClock() < end_time);
+  }
+  backlog_suspension_time_ = core_.HasFirstPackets() ? os::ReadClock() : kNever;
+  return has_more;
 }
 
 }  // namespace shardnat::server

@@ -34,6 +34,8 @@ class ShardQueueReader final : public Worker::PolledInput {
   shard::ShardWorker& core_;
   const UnroutedPacketObserver observe_unrouted_packet_;
   Time last_first_packet_time_{};
+  // When the last iteration stopped taking first packets, or kNever if none remained.
+  Time backlog_suspension_time_ = kNever;
 };
 
 }  // namespace shardnat::server

@@ -15,10 +15,8 @@ constexpr size_t kMaxReadCount = 512;
 constexpr size_t kMaxDiscardsPerBatch = 512;
 constexpr size_t kMaxQueuedByteCount = 8 << 20;
 
-// The credits last for the first of these during a burst, and then for the second.
-constexpr Duration kBurstQueueTime = 300ms;
-constexpr Duration kSustainedQueueTime = 100ms;
-constexpr Duration kMaxBurstDuration = 1s;
+// The credits last this long during an overload.
+constexpr Duration kOverloadQueueTime = 100ms;
 // Between these two waits, the credits that a tenant may hold without a refusal fall to none.
 constexpr Duration kMinRevocationWaitTime = 400ms;
 constexpr Duration kMaxWaitTime = 700ms;
@@ -43,8 +41,11 @@ std::span<const CreditIssuer::Packet* const> CreditIssuer::TakeBatch(Time now,
   while (count < max_count && discarded_count < kMaxDiscardsPerBatch && !queue_.IsEmpty()) {
     const Packet& packet = queue_.TakePacket();
     entry_.credits.ReturnCredit(packet.tenant);
+    const bool is_late = now - packet.arrival_time > kMinRevocationWaitTime;
+    is_overloaded_ |= is_late;
     if (packet.datagram.empty()) {
-      ++count;
+      if (is_late) queue_.RepeatTurn();
+      ++(is_late ? discarded_count : count);
       continue;
     }
     // Only a stopped worker lets a packet expire. The caller drops it, and it is no overload.
@@ -65,31 +66,28 @@ std::span<const CreditIssuer::Packet* const> CreditIssuer::TakeBatch(Time now,
   }
   if (count == max_count || discarded_count > 0) {
     UpdateLimit(now, count, discarded_count);
-  } else if (queue_.IsEmpty() && std::exchange(backlog_start_time_, kNever) != kNever) {
-    entry_.credits.SetLimit(AdmissionCredits::kMaxLimit);
+  } else if (queue_.IsEmpty()) {
+    sample_start_time_ = kNever;
+    if (std::exchange(is_overloaded_, false)) entry_.credits.SetLimit(AdmissionCredits::kMaxLimit);
   }
   return batch_;
 }
 
 void CreditIssuer::UpdateLimit(Time now, size_t batch_size, size_t discarded_count) {
-  if (backlog_start_time_ == kNever) {
-    backlog_start_time_ = sample_start_time_ = now;
-    last_batch_time_ = now;
-    longest_batch_gap_ = 0s;
+  if (sample_start_time_ == kNever) {
+    sample_start_time_ = now;
     sample_count_ = 0;
   }
-  longest_batch_gap_ = std::max(longest_batch_gap_, now - std::exchange(last_batch_time_, now));
   const Duration sample_duration = now - sample_start_time_;
-  // A shorter backlog needs no refusal, and one stall says nothing about the worker's rate.
-  if (now - backlog_start_time_ - longest_batch_gap_ >= kSustainedQueueTime) {
-    const Duration queue_time =
-        now < backlog_start_time_ + kMaxBurstDuration ? kBurstQueueTime : kSustainedQueueTime;
-    const int64_t target = queue_time * static_cast<int64_t>(sample_count_) / sample_duration;
-    // The limit falls more slowly than the queue can, so that no tenant finds all credits taken.
+  if (is_overloaded_ && sample_duration >= kOverloadQueueTime) {
+    const int64_t target =
+        kOverloadQueueTime * static_cast<int64_t>(sample_count_) / sample_duration;
+    // The limit falls more slowly than the queue can, or leaves an eighth of the queue's length
+    // free, so that no tenant finds all credits taken.
     AdmissionCredits& credits = entry_.credits;
     const auto max_decrease = static_cast<int64_t>(batch_size / 2 + discarded_count);
     const int64_t minimum =
-        std::min(credits.GetLimit() - max_decrease, 2 * int64_t{credits.GetTakenCount()});
+        std::min(credits.GetLimit() - max_decrease, int64_t{credits.GetTakenCount()} * 9 / 8);
     credits.SetLimit(std::min<int64_t>(std::max(target, minimum), AdmissionCredits::kMaxLimit));
   }
   if (sample_duration > kMaxSampleDuration) {
@@ -106,12 +104,12 @@ bool CreditIssuer::IsRevoked(TenantId tenant, Duration wait_time) {
                                                     (kMaxWaitTime - kMinRevocationWaitTime);
 }
 
-bool CreditIssuer::TryBorrowCredit(TenantId tenant) {
+bool CreditIssuer::TryBorrowCredit(Time now, TenantId tenant) {
   if (!entry_.credits.TryTakeCredit(tenant)) {
     CountRefusals(tenant, 1);
     return false;
   }
-  queue_.PushPacket(tenant, kNever, {});
+  queue_.PushPacket(tenant, now, {});
   return true;
 }
 

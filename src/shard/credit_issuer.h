@@ -13,8 +13,8 @@ namespace shardnat::shard {
 
 // The worker's end of its fastpath::AdmissionCredits. Each iteration takes first packets last, and
 // only a few unless all other input is drained. The rate at which they leave their queue is
-// therefore what the other work leaves, and the worker issues the credits that it can redeem at
-// that rate within a fixed time. See journal/admission-credits.md.
+// therefore what the other work leaves, and during an overload the worker issues the credits that
+// it can redeem at that rate within a fixed time. See journal/admission-credits.md.
 class CreditIssuer {
  public:
   using RefusalCounts = absl::flat_hash_map<TenantId, uint64_t>;
@@ -30,13 +30,13 @@ class CreditIssuer {
   void QueuePacket(TenantId tenant, Time arrival_time, Bytes datagram) {
     queue_.PushPacket(tenant, arrival_time, datagram);
   }
-  // Call it once in each iteration, after the other input. Returns the packets that the iteration
-  // must process, which are valid until the next call, and frees their credits.
+  // Call it in each iteration, after the other input. Returns the packets that the caller must
+  // process, which are valid until the next call, and frees their credits.
   std::span<const Packet* const> TakeBatch(Time now, InputState input_state);
   const FirstPacketQueue& queue() const { return queue_; }
   // For a packet that only the worker could recognize as a first packet. It is processed at once,
   // but holds its credit until a batch has room for it. Counts a refusal if it returns false.
-  bool TryBorrowCredit(TenantId tenant);
+  bool TryBorrowCredit(Time now, TenantId tenant);
 
   // Collects the fast path's refusals if that is due.
   void Poll(Time now);
@@ -54,14 +54,14 @@ class CreditIssuer {
 
   fastpath::AdmissionEntry& entry_;
   const Duration max_packet_age_;
-  FirstPacketQueue queue_;  // A borrowed credit has an empty datagram, and no arrival time.
+  FirstPacketQueue queue_;  // A borrowed credit has an empty datagram.
   std::vector<const Packet*> batch_;
 
-  Time backlog_start_time_ = kNever;  // Every batch since then has been full or had discards.
-  Time last_batch_time_;
-  Duration longest_batch_gap_{};  // Of the backlog.
-  // The batches of the backlog since `sample_start_time_` have had `sample_count_` packets.
-  Time sample_start_time_;
+  // A packet has waited too long since the queue was last empty. The rate of a backlog's start is
+  // no evidence: other work often slows a worker down for a fraction of a second.
+  bool is_overloaded_ = false;
+  // All batches since `sample_start_time_` have been full, and have had `sample_count_` packets.
+  Time sample_start_time_ = kNever;
   size_t sample_count_ = 0;
 
   RefusalCounts refusal_counts_;

@@ -39,10 +39,11 @@ class CreditIssuerTest : public testing::Test {
 TEST_F(CreditIssuerTest, CreditsFollowTheTimeThatOtherInputLeaves) {
   RunFlood(3s, InputState::kDrained);
   EXPECT_NEAR(entry_.credits.GetLimit(), 3200, 100);
+  const uint64_t revoked_count = issuer_.total_refusal_count();  // At the overload's start.
   RunFlood(3s, InputState::kBacklogged);
   EXPECT_NEAR(entry_.credits.GetLimit(), 800, 40);
   EXPECT_LT(now_ - issuer_.queue().GetEarliestArrival(), 60ms);
-  EXPECT_EQ(issuer_.total_refusal_count(), 0);
+  EXPECT_EQ(issuer_.total_refusal_count(), revoked_count);
   while (!TakeBatch().empty()) {
   }
   EXPECT_EQ(entry_.credits.GetLimit(), fastpath::AdmissionCredits::kMaxLimit);
@@ -56,6 +57,14 @@ TEST_F(CreditIssuerTest, BurstAfterAStallIsNotRefused) {
   TakeBatch();
   for (int count = 0; count < 2000; ++count) ASSERT_TRUE(TrySendPacket(kTenant)) << count;
   for (; !issuer_.queue().IsEmpty(); now_ += 500us) TakeBatch();
+  EXPECT_EQ(issuer_.total_refusal_count(), 0);
+}
+
+TEST_F(CreditIssuerTest, LongBacklogIsNotRefusedWhileItsPacketsAreInTime) {
+  for (int count = 0; count < 9000; ++count) ASSERT_TRUE(TrySendPacket(kTenant));
+  for (const Time end_time = now_ + 3s; now_ < end_time; now_ += 1ms) {
+    for (size_t count = TakeBatch().size(); count > 0; --count) ASSERT_TRUE(TrySendPacket(kTenant));
+  }
   EXPECT_EQ(issuer_.total_refusal_count(), 0);
 }
 
@@ -122,7 +131,7 @@ TEST_F(CreditIssuerTest, SuddenSlowdownRevokesTheCreditsOfAFloodButNotOfOtherTen
 
 TEST_F(CreditIssuerTest, BorrowedCreditsReturnAtTheRateOfTheBatches) {
   entry_.credits.SetLimit(100);
-  while (issuer_.TryBorrowCredit(kTenant)) {
+  while (issuer_.TryBorrowCredit(now_, kTenant)) {
   }
   EXPECT_EQ(issuer_.total_refusal_count(), 1);
   EXPECT_THAT(TakeBatch(InputState::kBacklogged), testing::IsEmpty());

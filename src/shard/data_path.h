@@ -66,7 +66,11 @@ class DataPath {
   // number.
   using FirstPacketReader = absl::FunctionRef<size_t(size_t max_count)>;
   // The last input call of each iteration. Processes one batch, and returns whether more remain.
+  // A borrowed credit counts here, but not in HasFirstPackets().
   bool ReadFirstPackets(Time now, InputState input_state, FirstPacketReader read);
+  bool HasFirstPackets() const {
+    return has_unread_first_packets_ || credits_.queue().GetByteCount() > 0;
+  }
 
   void FlushDatagrams() { batch_.Flush(sender_); }
   // Call it before each Poll() and the work that leads to it, which may take long.

@@ -17,12 +17,13 @@ void FirstPacketQueue::PushPacket(TenantId tenant, Time arrival_time, Bytes data
   std::copy(datagram.begin(), datagram.end(), node.datagram.data());
   node.next = nullptr;
   byte_count_ += datagram.size();
+  const Time min_time = datagram.empty() ? kNever : arrival_time;
   // Several CPUs fill the fast path's queue, so a few packets are out of order.
-  for (auto ticket = tickets_.rbegin();
-       ticket != tickets_.rend() && ticket->min_time > arrival_time; ++ticket) {
-    ticket->min_time = arrival_time;
+  for (auto ticket = tickets_.rbegin(); ticket != tickets_.rend() && ticket->min_time > min_time;
+       ++ticket) {
+    ticket->min_time = min_time;
   }
-  node.ticket = &tickets_.emplace_back(Ticket{arrival_time});
+  node.ticket = &tickets_.emplace_back(Ticket{min_time});
   if (Node* previous = std::exchange(newest_nodes_[tenant], &node)) {
     previous->next = &node;
   } else {

@@ -26,8 +26,8 @@ class FirstPacketQueue {
 
   bool IsEmpty() const { return turns_.empty(); }
   size_t GetByteCount() const { return byte_count_; }
-  // No packet has arrived earlier. It is exact if the packets are pushed in their order of arrival,
-  // and kNever if the queue is empty.
+  // No packet with a datagram has arrived earlier. It is exact if the packets are pushed in their
+  // order of arrival, and kNever if there is none.
   Time GetEarliestArrival() const { return tickets_.empty() ? kNever : tickets_.front().min_time; }
 
   // Removes the oldest packet of the tenant whose turn it is. The queue must not be empty. The

@@ -61,7 +61,7 @@ class HostedSlice final : private slice::SliceOutput {
   bool HasLease(Time now) const override;
   bool MayHaveLostFlows() const override;
   bool TryTakeCredit(const packet::FlowKey& flow) override {
-    const bool has_credit = context_.data_path.credits().TryBorrowCredit(flow.tenant);
+    const bool has_credit = context_.data_path.credits().TryBorrowCredit(context_.now, flow.tenant);
     if (!has_credit) ReportRefusal(flow);
     return has_credit;
   }

@@ -38,6 +38,7 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler, private Da
     context_.now = now;
     return context_.data_path.ReadFirstPackets(now, input_state, read);
   }
+  bool HasFirstPackets() const { return context_.data_path.HasFirstPackets(); }
   void HandleClusterState(Time now, store::ClusterStatePointer state);
   void HandleStoreResult(Time now, store::RequestId id, const store::TransactionResult& result);
   // Applies the routers, keys, blocked destinations and idle timeouts of a valid `config`.
