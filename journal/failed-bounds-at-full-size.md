@@ -14,7 +14,7 @@ No flow broke, was reset or changed its endpoint. **Two of the 32 shard machines
 | Lost first packets outside the faults | 27,533, or 0.086% | 24,142 from 155 to 165 s: shards 6 and 7 got their slices back, were slow, and lost them again in four takeovers, after which the slices waited for snapshots. 1,351 from 54 to 56 s, when shard 7 handed its slices over because its pings were late | The trigger is the machine's. The wait for the snapshot is the gateway's |
 | | | 1,290 had been sent in the 100 ms before a fault, mostly of their buddy, and then waited for a snapshot | The gateway's |
 | | | 744 were refused by the added shard at 169 s | The gateway's |
-| Stranded packets | 18,457 | 15,763 at the loss of eight shards, 1,654 at a power loss and 1,038 at a pause. A shard gets 6,250 flows/s, and all that it loses within 100 ms of the fault count, also those that its successor refuses | The bound of 800 is for 8 shards and a detection in 7 ms |
+| Stranded packets | 18,457 | 15,765 at the loss of eight shards, 1,654 at a power loss and 1,038 at a pause. A shard gets 6,250 flows/s, and all that it loses within 100 ms of the fault count, also those that its successor refuses | The bound of 800 is for 8 shards and a detection in 7 ms |
 
 The earlier run's 5,577 failed connects did not recur, so they remain untraced.
 
