@@ -1,5 +1,7 @@
 // Which routers carry the traffic, and what a change of a router or of a route costs.
 
+#include <set>
+
 #include "sim/scenarios/scenario.h"
 
 namespace shardnat::sim {
@@ -11,8 +13,8 @@ constexpr Duration kSlowLinkDelay = 400ms;
 class RouterChoiceScenario : public Scenario {
  public:
   // Opens one flow from each host, each to another server.
-  explicit RouterChoiceScenario(int host_count = 12)
-      : Scenario({.router_count = kRouterCount, .host_count = host_count, .tenant_count = 1}) {
+  explicit RouterChoiceScenario(int host_count = 12, int router_count = kRouterCount)
+      : Scenario({.router_count = router_count, .host_count = host_count, .tenant_count = 1}) {
     for (int host = 0; host < host_count; ++host) {
       const FlowSpec spec{.vm = GetVm(1, host), .remote = {GetServerAddress(host), 443}};
       const Flow& flow = ConnectFlow(spec);
@@ -62,6 +64,31 @@ TEST(RouterChoiceTest, HostsSpreadEvenlyAndThoseOfASlowRouterSpreadOverAllOthers
   const std::array host_counts = sim.CountHostsByRouter();
   EXPECT_EQ(host_counts[0], 0);
   EXPECT_NEAR(host_counts[1], host_counts[2], 12);  // A quarter of the hosts that have moved.
+}
+
+TEST(RouterChoiceTest, OnlyRouterWithFastPathsToTwoShardsGetsTheDetoursOfFewOthers) {
+  constexpr int kLargeRouterCount = 16;
+  RouterChoiceScenario sim(/*host_count=*/64, kLargeRouterCount);
+  std::vector<Node> slow_routers;
+  for (int index = 1; index < kLargeRouterCount; ++index)
+    slow_routers.push_back(Node::Router(index));
+  // A sudden delay would look like silence.
+  for (int step = 0; step < 4; ++step) {
+    sim.network().ImpairMessages({slow_routers, {Node::Shard(0), Node::Shard(1)}}, {.delay = 20ms});
+    sim.RunFor(250ms);
+  }
+  std::set<int> detouring_routers;
+  const auto record_sender = [&](const Message& message) {
+    if (ContainsFrame(message.datagram, FrameType::kOutbound)) {
+      detouring_routers.insert(message.from.index);
+    }
+    return false;
+  };
+  sim.network().DropMessages(
+      {.from = slow_routers, .to = {Node::Router(0)}, .filter = record_sender});
+  EXPECT_EQ(sim.ExchangePackets(200ms, 20ms), 0);
+  EXPECT_GT(detouring_routers.size(), 0);
+  EXPECT_LE(detouring_routers.size(), 6);  // Three on average.
 }
 
 TEST(RouterChoiceTest, StartOfEachRouterLosesNoPacket) {

@@ -15,6 +15,9 @@ using wire::RouteRole;
 constexpr Duration kLinkSetupTime = 500ms;
 // By this time after a link's timeout, an idle router has probed the shard too.
 constexpr Duration kPeerDetectionDelay = tunnel::NextHopMonitor::Settings().idle_probe_interval;
+// A router compares only this many peers. Otherwise all routers would send a slow shard's traffic
+// to the one that happens to rate it best.
+constexpr size_t kDetourCandidateCount = 3;
 
 }  // namespace
 
@@ -218,18 +221,26 @@ bool RouteTable::IsBetterThanDegradedRoutes(const tunnel::NextHopState& router) 
 }
 
 Route RouteTable::SelectDetour() const {
-  Route detour;
-  std::pair best_rank(tunnel::NextHopState().GetDetourRank(), uint64_t{0});
+  // The route count, and a hash that makes different routers prefer different peers.
+  std::vector<std::tuple<uint16_t, uint64_t, NextHopIndex>> candidates;
   for (const auto& [index, next_hop] : next_hops_.GetNextHops()) {
+    const uint16_t route_count = next_hops_.GetState(index).route_count;
+    if (!next_hop.identity.is_router || route_count == 0) continue;
+    const uint64_t hash = MixBits(uint64_t{next_hop.identity.endpoint.address.value} << 16 |
+                                  ToNumber(tables_.router->settings.path));
+    candidates.emplace_back(route_count, hash, index);
+  }
+  std::sort(candidates.rbegin(), candidates.rend());
+  candidates.resize(std::min(candidates.size(), kDetourCandidateCount));
+
+  Route detour;
+  auto best_rank = tunnel::NextHopState().GetDetourRank();
+  for (const auto& [route_count, hash, index] : candidates) {
     tunnel::NextHopState state = next_hops_.GetState(index);
-    if (!next_hop.identity.is_router || state.route_count == 0) continue;
     if (IsBetterThanDegradedRoutes(state)) state.health = PathHealth::kHealthy;
-    const Endpoint endpoint = next_hop.identity.endpoint;
-    // The hash makes different routers choose different peers.
-    const std::pair rank(state.GetDetourRank(), MixBits(uint64_t{endpoint.address.value} << 16 |
-                                                        ToNumber(tables_.router->settings.path)));
-    if (rank < best_rank) continue;
-    best_rank = rank;
+    if (state.GetDetourRank() <= best_rank) continue;
+    best_rank = state.GetDetourRank();
+    const Endpoint endpoint = next_hops_.GetNextHops().at(index).identity.endpoint;
     detour = Route{endpoint.address, endpoint.port, index, state.health};
   }
   return detour;
