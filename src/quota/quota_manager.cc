@@ -292,15 +292,16 @@ void QuotaManager::HandleEntry(Time now, SliceId /*source*/, const PreviousBalan
 
 Time QuotaManager::Poll(Time now) {
   if (ring_.IsEmpty()) return kNever;
-  // Until a new owner has a buddy, answers would only overflow the queue of its gate.
-  if (IsAwaitingFirstBuddy()) return kNever;
   const bool had_pending_limits = !pending_limits_.empty();
   ApplyPendingLimits();
   while (const auto received = gate_.PopMessage()) DispatchMessage(now, *received);
   ExpireRateRequests(now);
   StartLedgers(now);
   SendDueEntries(now);
-  SendPacedEntries(now);
+  // A new owner's first messages travel while it gets a buddy, and its first commit releases their
+  // answers. The answers to more would only overflow the queue of its gate.
+  const bool may_send_paced_entries = !IsAwaitingFirstBuddy();
+  if (may_send_paced_entries) SendPacedEntries(now);
   if (now >= next_previous_balance_time_) SendPreviousBalances(now);
   SendRateEntries(now);
   outbox_.FlushMessages({epoch_, map_version_}, [&](SliceId destination, Bytes message) {
@@ -312,7 +313,8 @@ Time QuotaManager::Poll(Time now) {
   const Time rate_deadline = rate_requests_.empty()
                                  ? kNever
                                  : rate_requests_.front().first + settings_.rate_request_timeout;
-  return std::max(now, std::min({GetPacedDeadline(), rate_deadline, next_previous_balance_time_}));
+  return std::max(now, std::min({may_send_paced_entries ? GetPacedDeadline() : kNever,
+                                 rate_deadline, next_previous_balance_time_}));
 }
 
 void QuotaManager::SendDueEntries(Time now) {

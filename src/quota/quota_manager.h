@@ -72,8 +72,8 @@ class QuotaManager {
 
   // `slices` are all slices that can hold a session under map `version`.
   void SetMap(MapVersion version, SliceCapacities slices);
-  // Changes only the tenants in `limits`, and takes time for each. A new owner defers that until it
-  // has a buddy, so that it does not lengthen the stall of a takeover. Tenants in use come first.
+  // Changes only the tenants in `limits`, and takes time for each. A new owner leaves that to
+  // Poll(), so that it does not lengthen the stall of a takeover. Tenants in use come first.
   void SetLimits(LimitsByTenant limits);
 
   void PrefetchTenant(TenantId id) const { PrefetchElement(tenants_, id); }

@@ -127,7 +127,8 @@ class Cluster {
     for (const Time end = now_ + duration; now_ < end; now_ += 1ms) {
       for (const Envelope& envelope : std::exchange(network_, {})) DeliverMessage(envelope);
       for (auto& [slice, epochs] : owners_) {
-        epochs.back().log.commit_index = epochs.back().log.last_index;
+        FakeLog& log = epochs.back().log;
+        if (log.has_buddy) log.commit_index = log.last_index;
         for (Owner& owner : epochs) owner.manager.Poll(now_);
       }
     }
@@ -220,20 +221,35 @@ TEST(QuotaManagerTest, FirstOrLoweredCapCountsExistingSessions) {
   }
 }
 
-TEST(QuotaManagerTest, NewOwnerEnforcesLimitsFromItsFirstBuddyOn) {
+TEST(QuotaManagerTest, NewOwnerEnforcesLimitsAndRepeatsNothingWithoutABuddy) {
   std::vector<Envelope> network;
   Owner owner(SliceId{0}, 2, network);
   owner.log.has_buddy = false;
   owner.session_count = 10;
   owner.manager.SetMap(1, MakeCapacities(2));
   owner.manager.SetLimits({{kTenant, {.session_cap = 10}}});
-  EXPECT_EQ(owner.manager.Poll(Time()), kNever);
-
-  owner.log.has_buddy = true;
   EXPECT_EQ(owner.manager.CheckNewFlow(Time(), kTenant), Verdict::kNeedsGrant);
   EXPECT_EQ(owner.manager.CheckNewFlow(Time(), TenantId{8}), Verdict::kAllowed);
   EXPECT_EQ(owner.manager.Poll(Time()), Time());
   EXPECT_EQ(owner.manager.CheckNewFlow(Time(), kTenant), Verdict::kCapReached);
+  for (Time now; now < Time(1s); now += 1ms) owner.manager.Poll(now);
+  EXPECT_LE(network.size(), 2);  // At most a ledger's first Grants.
+}
+
+TEST(QuotaManagerTest, NewOwnerNeedsOneRoundTripForAGrantOnceItHasABuddy) {
+  for (const size_t offset : {0, 1}) {
+    Cluster cluster(4);
+    cluster.SetLimits({.session_cap = 3200});
+    const size_t index = cluster.GetLedgerIndex() + offset;
+    cluster.DeposeOwner(index);
+    cluster.GetOwner(index).log.has_buddy = false;
+    cluster.OpenFlows(index, 10);
+    cluster.RunFor(10ms);
+    EXPECT_EQ(cluster.GetTotal(&Owner::session_count), 0);
+    cluster.GetOwner(index).log.has_buddy = true;
+    cluster.RunFor(3ms);
+    EXPECT_EQ(cluster.GetTotal(&Owner::session_count), 10) << offset;
+  }
 }
 
 TEST(QuotaManagerTest, NewLedgerGrantsNothingThatASilentSliceMayHold) {
