@@ -129,7 +129,6 @@ The simulator shows that each candidate suffices. A new home had iterations of 1
 | The same, stale host | 961 | 1,729 | 1,729 | 1,729 |
 
 Refusals start once the tenant holds 150 ms of batches, although a packet may wait 400 ms. The stale host's packets had not waited at all. In the last real run,
-the longest wait of a first packet was 172 ms, which fits; two others had 394 and 411 ms. Which candidate applies to real processes is still unknown.
+the longest wait of a first packet was 172 ms, which fits; two others had 394 and 411 ms. It was not known which candidate applies to real processes.
 
-`NewHomeTest.ShortBacklogRefusesNoFlow` is an expected failure. A longer burst allowance, and returning borrowed credits whenever the input is drained, would each
-change a real overload too. Neither was tried: measure them with `test_overload.py`.
+Both did. [The bug's entry](bug-added-shard-refuses-flows.md) has the trace, and the rule that replaced the 300 ms.

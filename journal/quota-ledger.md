@@ -96,6 +96,7 @@ and 1,000 new flows/s, and let each worker run for 0.2 ms in each period. These 
 
 None was refused as `quota_unavailable`. Standing grants make the ledger irrelevant until a slice changes its owner, which then needs a few turns of two workers for each tenant's first grant.
 That run stalled for over a second, so such waits probably exceeded the 900 ms. Its count may also include the overload's: a backlog keeps its last obstacle as the reason of every later timeout. Neither was confirmed.
+The scenario had too few tenants: [with thousands](bug-added-shard-refuses-flows.md) it refuses.
 
 ## Rate limits
 
