@@ -16,7 +16,7 @@ constexpr Duration kBfdRecoveryTime = 1s;
 constexpr Duration kExportInterval = 200ms;   // As in server::NodeServer.
 constexpr Duration kWatchdogTimeout = 600ms;  // As in server::RouteWatchdog.
 // For pings and replies. BFD does not notice a constant delay.
-constexpr Duration kMaxDelay = fabric::Router::kUplinkProbeTimeout;
+constexpr Duration kMaxDelay = fabric::Router::kMinUplinkProbeTimeout;
 
 }  // namespace
 

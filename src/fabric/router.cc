@@ -14,6 +14,8 @@ constexpr Time kAtOnce = Time::min();
 constexpr Duration kWorkerTimeout = 250ms;
 // The XDP program outlives its worker by this long, in which hosts and BGP leave the router.
 constexpr Duration kProgramTimeout = 10s;
+// Bounds the later losses that duplicated answers can hide.
+constexpr int kMaxSurplusUplinkAnswerCount = 10;
 
 }  // namespace
 
@@ -123,12 +125,19 @@ void Router::BeginShutdown() {
   route_update_time_ = kAtOnce;
 }
 
-void Router::RecordUplinkProbe(Time now, bool is_answered) {
+Duration Router::GetUplinkProbeTimeout(Duration health_period) {
+  return std::max(kMinUplinkProbeTimeout, tunnel::PathQuality(health_period).GetMaxRoundTrip());
+}
+
+void Router::RecordUplinkProbe(Time now, int answer_count) {
   uplink_quality_.RecordProbe(now);
   ++unanswered_uplink_probe_count_;
-  if (is_answered) {
-    uplink_quality_.RecordEcho(now, /*round_trip=*/{},
-                               std::exchange(unanswered_uplink_probe_count_, 0));
+  if (answer_count > 0) {
+    // Jitter leaves one interval without an answer, and gives an earlier or later one two.
+    const int missing_count = std::exchange(unanswered_uplink_probe_count_, 0) - answer_count -
+                              surplus_uplink_answer_count_;
+    surplus_uplink_answer_count_ = std::clamp(-missing_count, 0, kMaxSurplusUplinkAnswerCount);
+    uplink_quality_.RecordEcho(now, /*round_trip=*/{}, 1 + std::max(missing_count, 0));
   }
   is_uplink_degraded_ = uplink_quality_.IsDegraded(now);
 }

@@ -34,7 +34,9 @@ struct RouterStatus {
 class Router final : public NodeCore, private wire::LinkHandler {
  public:
   static constexpr Duration kUplinkProbeInterval = 20ms;
-  static constexpr Duration kUplinkProbeTimeout = 60ms;
+  static constexpr Duration kMinUplinkProbeTimeout = 60ms;
+  // A later answer counts as lost.
+  static Duration GetUplinkProbeTimeout(Duration health_period);
 
   // `settings` must be valid, and `tables` new. `uplink` gets the ICMP errors for the internet, and
   // may be null. It must outlive the router, as must the tables' memory, `sender` and `events`.
@@ -59,7 +61,8 @@ class Router final : public NodeCore, private wire::LinkHandler {
   // Tells hosts, shards and routers to prefer other routers, and keeps forwarding.
   void BeginShutdown();
   // Call it once in each kUplinkProbeInterval. No prefix is healthy while the uplink is degraded.
-  void RecordUplinkProbe(Time now, bool is_answered);
+  // `answer_count` has all answers since the last call, also those to earlier probes.
+  void RecordUplinkProbe(Time now, int answer_count);
 
   std::vector<RoutedPrefix> GetRoutedPrefixes() const;
   std::vector<NextHopStatus> GetNextHops() const;
@@ -103,7 +106,8 @@ class Router final : public NodeCore, private wire::LinkHandler {
   Time route_update_time_ = kNever;
   bool is_shutting_down_ = false;
   tunnel::PathQuality uplink_quality_;
-  uint32_t unanswered_uplink_probe_count_ = 0;
+  int unanswered_uplink_probe_count_ = 0;
+  int surplus_uplink_answer_count_ = 0;
   bool is_uplink_degraded_ = false;
   CounterMap drops_ = {
       {"authentication_failed", 0}, {"forbidden_frame", 0},  {"link_limit", 0},

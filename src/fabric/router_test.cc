@@ -208,6 +208,20 @@ TEST_F(RouterTest, HealthyOwnerGetsEachDatagramOnce) {
   EXPECT_THAT(buddy_->arrivals, IsEmpty());
 }
 
+TEST_F(RouterTest, UplinkIsDegradedByLossAndNotByJitter) {
+  const auto repeat_answer_counts = [this](std::initializer_list<int> answer_counts) {
+    for (int repetition = 0; repetition < 50; ++repetition) {
+      for (const int answer_count : answer_counts) {
+        network_.RunFor(Router::kUplinkProbeInterval);
+        router_->RecordUplinkProbe(network_.GetTime(), answer_count);
+      }
+    }
+    return router_->GetRoutedPrefixes().at(0).is_healthy;
+  };
+  EXPECT_TRUE(repeat_answer_counts({1, 0, 2, 1, 2, 0, 0, 1, 0, 1, 2, 2}));
+  EXPECT_FALSE(repeat_answer_counts({1, 0, 2, 1, 0, 1, 1}));
+}
+
 TEST_F(RouterTest, IdleRouterProbesTenTimesASecond) {
   SendFor(10ms);
   network_.RunFor(100ms);

@@ -64,10 +64,6 @@ int PingSocket::Connect() const {
 }
 
 absl::Status PingSocket::SendRequests(size_t min_packet_size, int count) {
-  // A socket keeps its first source address, even after the machine has lost that.
-  if (std::exchange(awaits_reply_, true)) {
-    ASSIGN_OR_RETURN(socket_, CreateSocket(destination_));
-  }
   const size_t header_size = IsIpv4(destination_) ? packet::ipv4::kMinHeaderSize : sizeof(ip6_hdr);
   std::vector<uint8_t> message(std::max(min_packet_size, header_size + kMessageSize) - header_size);
   message[0] = IsIpv4(destination_) ? icmp::kEchoRequest : ICMP6_ECHO_REQUEST;
@@ -99,8 +95,12 @@ int PingSocket::ReadReplies(int request_count) {
                    static_cast<uint16_t>(sequence_ - Load32(message + icmp::kIdentifierOffset)) <
                        request_count;
   }
-  awaits_reply_ &= reply_count == 0;
-  return reply_count;
+  if (reply_count > 0) return reply_count;
+  // A socket keeps its first source address, even after the machine has lost that. Replacing it
+  // while it is empty discards no late reply.
+  if (auto socket = CreateSocket(destination_); socket.ok()) socket_ = *std::move(socket);
+  Connect();  // Otherwise a reflection could count as a reply. SendRequests() reports a failure.
+  return 0;
 }
 
 }  // namespace shardnat::io

@@ -31,7 +31,6 @@ class PingSocket {
   Gateway destination_;
   uint64_t token_;
   uint16_t sequence_ = 0;
-  bool awaits_reply_ = false;  // None has been read since the last request.
 };
 
 }  // namespace shardnat::io

@@ -52,16 +52,16 @@ void ReflectionSocket::SendPacket(size_t min_packet_size) {
          sizeof(next_hop));
 }
 
-bool ReflectionSocket::ReadReflections(int packet_count) {
-  bool has_returned = false;
+int ReflectionSocket::ReadReflections(int packet_count) {
+  int returned_count = 0;
   for (int count = 0; count < kMaxReflectionReadCount; ++count) {
     std::array<uint8_t, kMinReflectionSize> bytes{};
     if (recv(socket_.Get(), bytes.data(), bytes.size(), 0) < 0 && errno == EAGAIN) break;
-    has_returned |= packet::ipv4::GetSourceAddress(bytes) == source_ &&
-                    LoadUnaligned<uint64_t>(&bytes[kTokenOffset]) == token_ &&
-                    std::cmp_less(sequence_ - Load32(&bytes[kSequenceOffset]), packet_count);
+    returned_count += packet::ipv4::GetSourceAddress(bytes) == source_ &&
+                      LoadUnaligned<uint64_t>(&bytes[kTokenOffset]) == token_ &&
+                      std::cmp_less(sequence_ - Load32(&bytes[kSequenceOffset]), packet_count);
   }
-  return has_returned;
+  return returned_count;
 }
 
 }  // namespace shardnat::io

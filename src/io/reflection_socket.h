@@ -19,8 +19,8 @@ class ReflectionSocket {
 
   // Pads the IP packet to `min_packet_size`. A packet that cannot be sent counts as lost.
   void SendPacket(size_t min_packet_size);
-  // Empties the socket, and returns whether one of the last `packet_count` packets has returned.
-  bool ReadReflections(int packet_count);
+  // Empties the socket, and returns how many of the last `packet_count` packets have returned.
+  int ReadReflections(int packet_count);
 
  private:
   ReflectionSocket() = default;

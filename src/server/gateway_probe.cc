@@ -30,13 +30,13 @@ absl::Status GatewayProbe::SendProbe(size_t min_packet_size,
   return has_pinged_ ? pings_.SendRequests(min_packet_size, 1) : absl::OkStatus();
 }
 
-bool GatewayProbe::ReadAnswers(int probe_count) {
-  const bool is_reflected = reflections_ && reflections_->ReadReflections(probe_count);
+int GatewayProbe::ReadAnswers(int probe_count) {
+  const int reflection_count = reflections_ ? reflections_->ReadReflections(probe_count) : 0;
   // The machine's address or its public prefixes may have changed.
-  if (!is_reflected) reflections_.reset();
-  const bool is_answered = has_pinged_ ? pings_.ReadReplies(probe_count) > 0 : is_reflected;
-  lossless_count_ = is_answered && is_reflected ? lossless_count_ + 1 : 0;
-  return is_answered;
+  if (reflection_count == 0) reflections_.reset();
+  const int answer_count = has_pinged_ ? pings_.ReadReplies(probe_count) : reflection_count;
+  lossless_count_ = answer_count > 0 && reflection_count > 0 ? lossless_count_ + 1 : 0;
+  return answer_count;
 }
 
 }  // namespace shardnat::server

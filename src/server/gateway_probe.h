@@ -18,8 +18,8 @@ class GatewayProbe {
 
   // Without `reflection_source`, or with an IPv6 gateway, every probe is a ping.
   absl::Status SendProbe(size_t min_packet_size, std::optional<Ipv4Address> reflection_source);
-  // Whether one of the last `probe_count` probes has been answered since the last call.
-  bool ReadAnswers(int probe_count);
+  // Returns how many of the last `probe_count` probes have been answered since the last call.
+  int ReadAnswers(int probe_count);
 
  private:
   GatewayProbe(io::PingSocket pings, const io::Gateway& gateway, uint64_t token, Duration interval)

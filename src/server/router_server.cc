@@ -48,21 +48,24 @@ absl::Status RouterServer::StartRouter() {
 }
 
 absl::Status RouterServer::StartUplinkProbes() {
-  const auto handle_result = [this](const absl::Status& result, shard::ExtraPings) {
+  const auto handle_result = [this](const absl::Status& result, int answer_count,
+                                    shard::ExtraPings) {
     const bool is_answered = result.ok() || absl::IsDataLoss(result);  // By any gateway.
     failed_probe_count_ = is_answered ? 0 : failed_probe_count_ + 1;
     RunOnWorker(0, [&](fabric::Router& core, Time now) {
-      core.RecordUplinkProbe(now, is_answered);
+      core.RecordUplinkProbe(now, is_answered ? answer_count : 0);
     }).IgnoreError();  // The worker is stalled.
     return 0;
   };
   // The thread inherits the namespace.
   return os::RunInNetworkNamespace(GetConfig().uplink.network_namespace, [&] {
-    ASSIGN_OR_RETURN(uplink_prober_,
-                     StartUplinkProber(
-                         GetConfig().uplink_route, fast_path_->tables().router->settings.tunnel_mtu,
-                         fabric::Router::kUplinkProbeInterval, fabric::Router::kUplinkProbeTimeout,
-                         [this] { return public_address_.load(); }, handle_result));
+    ASSIGN_OR_RETURN(
+        uplink_prober_,
+        StartUplinkProber(
+            GetConfig().uplink_route, fast_path_->tables().router->settings.tunnel_mtu,
+            fabric::Router::kUplinkProbeInterval,
+            fabric::Router::GetUplinkProbeTimeout(GetConfig().fabric.link.health_period),
+            [this] { return public_address_.load(); }, handle_result));
     return absl::OkStatus();
   });
 }

@@ -137,31 +137,31 @@ absl::Status ShardServer::StartWorkers() {
       });
   etcd_->StartQuotaProbes();
   RETURN_IF_ERROR(StartUsageService());
-  const auto handle_result = [this, monitor = shard::UplinkMonitor(),
-                              bgp_session = BgpSessionCheck()](
-                                 absl::Status result, shard::ExtraPings extra_pings) mutable {
-    if (watchdog_) watchdog_->SendHeartbeat();
-    shard::BgpSession session;
-    // Pings leave through the kernel, and so miss a driver that refuses XDP's frames.
-    absl::Status program_status = fast_path_->GetRedirectStatus();
-    // On the BGP fabric no router probes the shard, and no packet arrives without these two.
-    if (slice_exporter_) {
-      const Time now = os::ReadClock();
-      session.status = bgp_session.CheckSession(now);
-      if (session.status.ok()) session.silence = now - bgp_session.GetLastDataTime();
-      program_status.Update(fast_path_->GetProgramStatus());
-    }
-    if (!program_status.ok()) {
-      if (shard::UplinkMonitor::IsUsable(result)) result = program_status;
-      extra_pings = {};
-    }
-    const absl::Status previous_status = monitor.status();
-    if (monitor.RecordProbe(result, session, extra_pings)) {
-      HandleUplinkChange(monitor, previous_status);
-    }
-    if (PollMeasurementRequests()) monitor.StartMeasurement();
-    return monitor.GetExtraPingCount();
-  };
+  const auto handle_result =
+      [this, monitor = shard::UplinkMonitor(), bgp_session = BgpSessionCheck()](
+          absl::Status result, int /*answer_count*/, shard::ExtraPings extra_pings) mutable {
+        if (watchdog_) watchdog_->SendHeartbeat();
+        shard::BgpSession session;
+        // Pings leave through the kernel, and so miss a driver that refuses XDP's frames.
+        absl::Status program_status = fast_path_->GetRedirectStatus();
+        // On the BGP fabric no router probes the shard, and no packet arrives without these two.
+        if (slice_exporter_) {
+          const Time now = os::ReadClock();
+          session.status = bgp_session.CheckSession(now);
+          if (session.status.ok()) session.silence = now - bgp_session.GetLastDataTime();
+          program_status.Update(fast_path_->GetProgramStatus());
+        }
+        if (!program_status.ok()) {
+          if (shard::UplinkMonitor::IsUsable(result)) result = program_status;
+          extra_pings = {};
+        }
+        const absl::Status previous_status = monitor.status();
+        if (monitor.RecordProbe(result, session, extra_pings)) {
+          HandleUplinkChange(monitor, previous_status);
+        }
+        if (PollMeasurementRequests()) monitor.StartMeasurement();
+        return monitor.GetExtraPingCount();
+      };
   ASSIGN_OR_RETURN(
       uplink_prober_,
       StartUplinkProber(

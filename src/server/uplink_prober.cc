@@ -45,10 +45,13 @@ absl::Status SendToTargets(const config::UplinkSettings& settings,
   return absl::OkStatus();
 }
 
-absl::Status ReadAnswers(int request_count, std::map<io::Gateway, GatewayProbe>& probes) {
+absl::Status ReadAnswers(int request_count, std::map<io::Gateway, GatewayProbe>& probes,
+                         int& max_answer_count) {
   std::vector<io::Gateway> silent_targets;
   for (auto& [target, probe] : probes) {
-    if (!probe.ReadAnswers(request_count)) silent_targets.push_back(target);
+    const int answer_count = probe.ReadAnswers(request_count);
+    if (answer_count == 0) silent_targets.push_back(target);
+    max_answer_count = std::max(max_answer_count, answer_count);
   }
   if (silent_targets.empty()) return absl::OkStatus();
   return MakeError(silent_targets.size() < probes.size() ? absl::StatusCode::kDataLoss
@@ -97,12 +100,15 @@ absl::StatusOr<std::jthread> StartUplinkProber(
             });
       }
       std::this_thread::sleep_for(interval);
-      status.Update(ReadAnswers(request_count, probes));
-      int answered_count = 0;
+      int answer_count = 0;
+      status.Update(ReadAnswers(request_count, probes, answer_count));
+      int extra_answer_count = 0;
       for (auto& [target, socket] : extra_sockets) {
-        answered_count = std::max(answered_count, socket.ReadReplies(request_count * extra_count));
+        extra_answer_count =
+            std::max(extra_answer_count, socket.ReadReplies(request_count * extra_count));
       }
-      extra_count = handle_result(status, {extra_count, std::min(answered_count, extra_count)});
+      extra_count = handle_result(status, answer_count,
+                                  {extra_count, std::min(extra_answer_count, extra_count)});
     }
   });
 }

@@ -12,8 +12,10 @@
 namespace shardnat::server {
 
 // Returns the number of extra pings for the next probe. Their answers are those of the gateway that
-// has sent the most.
-using ProbeHandler = std::function<int(const absl::Status& result, shard::ExtraPings extra_pings)>;
+// has sent the most. So are the `answer_count` answers to probes since the last call, which can
+// include those to earlier probes.
+using ProbeHandler =
+    std::function<int(const absl::Status& result, int answer_count, shard::ExtraPings extra_pings)>;
 
 // Starts a thread that checks the route to the internet and pings its gateways once in each
 // `interval`. It calls `handle_result` each time, with OK if each has sent a reply that took at
