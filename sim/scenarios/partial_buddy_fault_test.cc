@@ -96,6 +96,44 @@ TEST(PartialBuddyFaultTest, SessionThatTheLostBuddyNeverAckedReachesThePartialOn
   EXPECT_TRUE(sim.HasSession(sim.GetBuddy(kSlice), flow)) << "P1: the session has one copy";
 }
 
+TEST(PartialBuddyFaultTest, SessionThatARestartLeftUnconfirmedReachesThePartialBuddy) {
+  SlowSnapshotScenario sim(100ms);
+  sim.cluster().CrashNode(kShardB);
+  const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec(), 10ms);
+  sim.cluster().RestartProcess(kShardA);
+  ASSERT_EQ(sim.cluster().ListSessions(kShardA, kSlice).back().state, "unconfirmed");
+  ASSERT_TRUE(sim.RunUntil([&] { return sim.IsBuddyPartial(); }, 500ms));
+  ASSERT_TRUE(sim.ProbeFlow(flow, Side::kVm, 100ms));
+  EXPECT_TRUE(sim.HasSession(sim.GetBuddy(kSlice), flow)) << "P1: the session has one copy";
+}
+
+// The cycle of ids has just restarted, so the snapshot reads the new session last but one.
+TEST(PartialBuddyFaultTest, ChunkDoesNotCommitASessionThatTheLogHasCreated) {
+  SlowSnapshotScenario sim;
+  for (int index = 0; index < kOldFlowCount / 2; ++index) {
+    sim.traffic().ResetFlow(sim.traffic().flows()[index], Side::kVm);
+  }
+  sim.RunFor(30s);
+  ASSERT_TRUE(sim.RunUntil(
+      [&] {
+        const packet::FlowKey key = sim.traffic().flows().back().key;
+        if (sim.cluster().ListSessions(kShardA, kSlice).front().flow == key) return true;
+        sim.traffic().OpenFlow(sim.MakeFlowSpec());
+        return false;
+      },
+      3s, 5ms));
+  const Node buddy = sim.ReplaceReplica(kShardB);
+  sim.network().DropMessages(
+      SelectReplicationMessages(kShardA, buddy, [](const replication::Message& message) {
+        return std::holds_alternative<replication::CommitNotice>(message);
+      }));
+  const Flow& flow = sim.ConnectWhilePartial();
+  ASSERT_TRUE(sim.WaitForRole(buddy, Role::kBuddy));
+  const slice::SessionInfo session = sim.cluster().ListSessions(buddy, kSlice).at(1);
+  ASSERT_EQ(session.flow, flow.key);
+  EXPECT_EQ(session.state, "pending");
+}
+
 // The learner could otherwise end its snapshot without the session, be recorded and take over.
 TEST(PartialBuddyFaultTest, CommitNeedsAProposedLearnerAfterTheOldBuddyHasReturned) {
   SlowSnapshotScenario sim;
