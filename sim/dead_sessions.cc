@@ -39,6 +39,8 @@ void ExpectDeadSessionsToEnd(Simulation& simulation, Duration timeout) {
     previous_count = restart_count;
     const auto is_done = [&] { return have_all_ended() || restart_count != previous_count; };
     std::ignore = simulation.RunUntil(is_done, timeout, timeout / kPollCount);
+    // After a restart, nothing is committed until the snapshots have ended.
+    if (restart_count != previous_count) std::ignore = simulation.WaitUntilHealthy(timeout);
   } while (!flows.empty() && restart_count != previous_count);
   for (const Flow* flow : flows) {
     simulation.ReportViolation(
