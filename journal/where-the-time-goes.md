@@ -2,13 +2,58 @@
 
 The main job is `peak-all-faults.toml` with XDP on separate virtual machines of 8 vCPUs: 64 shards, 24 routers, 2,000 hosts, 40,000 VMs, 12M sessions and 400,000 new flows/s on 90 machines.
 [The rig's page](rig-on-separate-machines.md#procedure) has the procedure. Packets were cut to 60 to 100 bytes, because the network carries only 1.1 to 2.3 Gbit/s for each machine, and the busiest VMs were not put on one host.
-Heartbeats, probes and `link_health_period` were 4 to 10 times the default, for this network's round trips.
-
-**In the fourth run at full size, the gateway carried the peak through a power loss, a pause, a partition, the loss of a failure domain, an add and a drain, and no flow broke.** That run has not been repeated, and had the quietest machines.
-The first run (3d60c28f) had collapsed with no fault, and the second (d01e5621, like the 8 shards) and third after the loss of the domain. The fourth had the rules of 65d9ea36, but not yet the flow tags.
-All had the same settings, except that the last two had spread buddies, which had become the default. Each ran once, and all were invalid: late probes, and datagrams lost between machines.
+Heartbeats, probes and `link_health_period` were 4 to 10 times the default, for this network's round trips. Each run is one seed on other machines, and all were invalid: late probes, and datagrams lost between machines.
 
 A cell with three figures has the time at which half, 90% and the last of the machines or slices had finished. A cell with two has the median and the slowest 1%. Two limits are for 8 and 64 shards.
+
+## The fifth run
+
+The fifth run (eb777055) is the first with flow tags and the long lease. **No flow broke, but slices admitted nothing for about 2 s after each fault, while their machines were 55% idle.**
+Its routers pinged their own machine, because [jitter counted as loss](bug-uplink-jitter-counts-as-loss.md). [Another page](failed-bounds-at-full-size.md) traces its five failed bounds.
+
+Admission is now read from each flow's home, for the slices that lost their owner or their buddy. It has resumed when a slice's last gap ends. The earlier runs give the longest gap, which is up to 1.2 s less.
+
+| | Limit, and how it was counted | 8 shards, 13 machines (eb777055) | **64 shards: the fifth run** | Why the last were last |
+|---|---|---|---|---|
+| Round trip between machines, ms | Measured without the gateway, beside five busy threads | 2; 9 | 13; 49 | |
+| **Phases** | | | | |
+| The whole job, s | 220: the load is open-loop | 240 | 358 | 57 s of setup, and 74 s to stop and check |
+| Start until protected (the last slice), s | The nodes' start: 1.2 and 2.5 | 3.4 | 24.7 | Waiting: `shard add` writes one transaction for each shard, in turn |
+| Hosts and VMs ready, s | Not counted | 6.9; 6.9; 6.9 | 55; 57; 57 | Agents start in turn for 15 s. Then etcd records 42,000 VMs in 13 s |
+| Filling the sessions, s | 30 by the schedule | 30.0; 30.0; 30.0 | 30.1; 30.1; 30.1 | The schedule |
+| Outside the faults: lost packets; lost first packets, % | 0 | 0.0002; 0.008 | 0.006; 0.086 | Slower machines: those of shards 6 and 7, and 16 and 17 |
+| No fault: a slice's longest stall in 1 s, ms | The network's jitter | 18; 22; 23 | 86; 128; 195 | A slower machine. This is the control for traffic |
+| Power loss: traffic resumes, ms | 70: five probes of 10, and a round trip | 72; 76; 76 | 215; 289; 289 | |
+| Admission resumes, ms | 320: 240 to detect, two swaps of 20, and the sessions at 1.8 Gbit/s | 780; 1,000; 1,000 | **1,850; 2,690; 2,690** | Waiting for the snapshot's acks: 1,270 to 2,170 ms, after a takeover at 350 |
+| Two copies again, ms | 320 | 830; 1,130; 1,130 | 1,830; 2,640; 2,640 | The same |
+| Pause: traffic; admission; two copies (the last slice), ms | 70; 320; 320 | 16; 985; 930 | 96; 2,460; 2,440 | The same |
+| Partition of 5 s: traffic; admission of the isolated owner; of the others (the last slice), ms | 70; the cut's 5,000; 320 | 20; 5,090; 850 | 292; 5,110; 2,220 | The fault, and the snapshot |
+| Failure domain (2 and 8 shards): traffic resumes, ms | 70 | 79; 83; 83 | 190; 279; 297 | |
+| Admission resumes, ms | 320 | 1,000; 1,190; 1,490 | **2,230; 3,090; 6,580** | Waiting for the snapshots' acks. The last lost the link to its learner, and started again |
+| The longest gap of the other slices, ms | The control for admission | 100; 135; 135 | 45; 140; 320 | |
+| Two copies again, ms | 320 | 1,200; 1,300; 1,500 | 2,190; 2,800; 6,600 | The same |
+| Lost first packets of those slices | 0 | 10,600 | 160,000 | A first packet waits for about 1 s, and is then refused |
+| **Requests from 45 to 60 s, ms** | A hop is half a round trip and half a `flush_interval`: 6 and 12 | | | |
+| First packet | Five hops: 30 and 60 | 35; 53 | 57; 295 | The machine of shards 6 and 7, whose 99% was 1,180 |
+| Established packet | Three hops: 18 and 36 | 23; 35 | 33; 131 | The same |
+| A first packet waits for the buddy's ack (mean) | Two hops: 12 and 24 | 13 | 29 | Pending sessions divided by the rate |
+| **CPUs in that window** | From the limits of one core | | | |
+| All shards | 0.71 us a packet and 2.7 us a connection: 0.64 and 5.3 | 2.8 | **41** | 4.4 and 7.7 times the limit |
+| Of which XDP | 0.5 and 4.2 | 1.03 | 12.9 | 1.5 and 2.2 us a packet |
+| Of which workers, user; system | 0.14 and 1.1 | 0.79; 0.91 | 14.0; 11.2 | 34 and 63 us a connection |
+| All routers | 0.85 us a packet: 0.6 and 5.1 | 0.39 | 7.2 | Without the driver |
+| **Shares of a shard's machine, %** | | | | |
+| Computing: workers; XDP; other threads | | 5.3; 3.2; 0.3 | 9.8; 5.0; 1.1 | |
+| Sending: overlay; the machines' own tunnels | | 11; 2 | 16; 8 | |
+| Disk; steal | | Under 0.1; 2 | Under 0.1; 6 | |
+| Waiting: idle | | 76 | 55 | |
+| A worker: running; waiting for a CPU; idle | | 21; 0.4; 79 | 39; 3; 58 | A worker never blocks on an ack or on etcd |
+
+## The first four runs
+
+**In the fourth run at full size, the gateway carried the peak through a power loss, a pause, a partition, the loss of a failure domain, an add and a drain, and no flow broke.** It had the quietest machines.
+The first run (3d60c28f) had collapsed with no fault, and the second (d01e5621, like the 8 shards) and third after the loss of the domain. The fourth had the rules of 65d9ea36, but not yet the flow tags.
+All had the same settings, except that the last two had spread buddies, which had become the default. Each ran once, and all were invalid: late probes, and datagrams lost between machines.
 
 | | Limit, and how it was counted | 8 shards, 13 machines | **64 shards, 90 machines: the fourth run** | The second run | The first run | Why the last were last, in the fourth |
 |---|---|---|---|---|---|---|
