@@ -14,6 +14,7 @@ const store::ShardRegistration* PeerLinks::FindRegistration(const store::Cluster
 void PeerLinks::LearnRegistration(const store::ShardRegistration& registration) {
   store::ShardRegistration& known = read_registrations_[registration.id];
   if (registration.incarnation > known.incarnation) known = registration;
+  cached_usages_.clear();
 }
 
 std::vector<ShardId> PeerLinks::ListUnconfirmedPeers(const store::ClusterState& state) const {
@@ -31,14 +32,26 @@ std::vector<ShardId> PeerLinks::ListUnconfirmedPeers(const store::ClusterState& 
 
 wire::Link* PeerLinks::UseLink(Time now, const store::ClusterState& state, ShardId shard,
                                SliceId slice) {
+  if (!cached_registrations_.SharesStorageWith(state.registrations)) {
+    cached_registrations_ = state.registrations;
+    cached_usages_.clear();
+  }
+  Usage*& usage = cached_usages_[{shard, slice}];
+  if (usage == nullptr) usage = FindOrAddUsage(state, shard, slice);
+  if (usage == nullptr) return nullptr;
+  usage->last_use = now;
+  return usage->link;
+}
+
+PeerLinks::Usage* PeerLinks::FindOrAddUsage(const store::ClusterState& state, ShardId shard,
+                                            SliceId slice) {
   const store::ShardRegistration* registration = FindRegistration(state, shard);
   if (registration == nullptr) return nullptr;
   const wire::PeerId peer =
       wire::MakePeerId(shard, GetWorkerIndex(slice, registration->worker_count));
   Usage& usage = usages_[peer];
   FollowRegistration(peer, usage, *registration);
-  usage.last_use = now;
-  return usage.link;
+  return &usage;
 }
 
 void PeerLinks::FollowRegistration(wire::PeerId peer, Usage& usage,
@@ -62,6 +75,7 @@ void PeerLinks::MaintainLinks(Time oldest_use, const store::ClusterState& state)
     } else {
       links_.Disconnect(usage->first);
       usage = usages_.erase(usage);
+      cached_usages_.clear();
     }
   }
 }

@@ -1,9 +1,12 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
+#include <utility>
 #include <vector>
 
 #include "absl/container/btree_map.h"
+#include "absl/container/flat_hash_map.h"
 #include "store/cluster_state.h"
 #include "wire/link_set.h"
 
@@ -51,12 +54,17 @@ class PeerLinks {
     Time last_use;
   };
 
+  // Returns null if `shard` is not registered in `state`.
+  Usage* FindOrAddUsage(const store::ClusterState& state, ShardId shard, SliceId slice);
   void FollowRegistration(wire::PeerId peer, Usage& usage,
                           const store::ShardRegistration& registration);
 
   wire::LinkSet& links_;
   store::RecordTable<store::ShardRegistration> followed_registrations_;
-  absl::btree_map<wire::PeerId, Usage> usages_;
+  std::map<wire::PeerId, Usage> usages_;
+  // The results of UseLink() under `cached_registrations_`. Each log message needs several.
+  absl::flat_hash_map<std::pair<ShardId, SliceId>, Usage*> cached_usages_;
+  store::RecordTable<store::ShardRegistration> cached_registrations_;
   absl::btree_map<ShardId, store::ShardRegistration> read_registrations_;
 };
 

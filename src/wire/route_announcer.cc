@@ -63,15 +63,16 @@ void RouteAnnouncer::HandleLinkChange(const Link& link) {
   const auto router = std::ranges::find(routers_, &link, &Router::link);
   if (router == routers_.end()) return;
   router->state = link.IsUp() ? DecodeRouterState(link.GetPeerState()) : RouterState();
+  router->is_healthy = link.IsUp() && !link.IsDegraded() && !router->state.is_path_degraded;
 }
 
 size_t RouteAnnouncer::GetHealthyLinkCount() const {
-  return std::ranges::count_if(routers_, &Router::IsHealthy);
+  return std::ranges::count_if(routers_, &Router::is_healthy);
 }
 
 bool RouteAnnouncer::MayBeSaturated() const {
   const auto uncongested_count = std::ranges::count_if(routers_, [](const Router& router) {
-    return router.IsHealthy() && !router.state.is_path_congested;
+    return router.is_healthy && !router.state.is_path_congested;
   });
   return 2 * uncongested_count < std::ssize(routers_);
 }

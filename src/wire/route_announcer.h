@@ -61,13 +61,10 @@ class RouteAnnouncer {
 
  private:
   struct Router {
-    bool IsHealthy() const {
-      return link->IsUp() && !link->IsDegraded() && !state.is_path_degraded;
-    }
-
     Link* link = nullptr;
     Endpoint base;
-    RouterState state{};  // The default unless `link` is up.
+    RouterState state{};      // The default unless `link` is up.
+    bool is_healthy = false;  // Each ack of a log needs it, and should not load every link.
   };
 
   bool DoHalfOfTheRoutersReport(bool RouterState::*flag) const;
