@@ -91,11 +91,15 @@ void FlowReporter::SettleRelease(const FlowEvent& next_event) {
 }
 
 void FlowReporter::HandleCommit(uint64_t position) {
+  // In a loop of its own, the CPU overlaps the cache misses.
+  for (const DeferredEvent& deferred : deferred_events_) {
+    if (deferred.position > position) break;
+    if (!deferred.is_revoked && IsPortRelease(deferred.event.kind))
+      release_numbers_.erase(deferred.event.public_endpoint);
+  }
   while (!deferred_events_.empty() && deferred_events_.front().position <= position) {
     if (const DeferredEvent& deferred = deferred_events_.front(); !deferred.is_revoked) {
       sink_->ReportFlowEvent(deferred.time, deferred.event);
-      if (IsPortRelease(deferred.event.kind))
-        release_numbers_.erase(deferred.event.public_endpoint);
     }
     deferred_events_.pop_front();
     ++first_event_number_;

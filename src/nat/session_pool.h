@@ -55,6 +55,11 @@ class SessionPool {
     return first_ids_[offset / kSessionsPerPage] + offset % kSessionsPerPage;
   }
 
+  void PrefetchId(const Session& session) const {
+    PrefetchRange(&first_ids_[(&session - entries_.data()) / kSessionsPerPage], 1);
+  }
+  void PrefetchShare(TenantId tenant) const { shares_.PrefetchTenant(tenant); }
+
   // Copies `session` to the unused `entry` and indexes it. Returns false, with the entry unused, if
   // the index is full.
   bool TryFillEntry(Session& entry, Session session);

@@ -51,8 +51,9 @@ void SessionStore::RemoveVmSession(uint32_t vm_index) {
 }
 
 void SessionStore::PrefetchFlowSession(const packet::FlowKey& flow) const {
-  pool_.FindEntry(pool_.GetFlowKey(table_id_, flow), [](const Session& session) {
+  pool_.FindEntry(pool_.GetFlowKey(table_id_, flow), [this](const Session& session) {
     PrefetchEntry(session);
+    pool_.PrefetchId(session);
     return false;
   });
 }
@@ -60,7 +61,9 @@ void SessionStore::PrefetchFlowSession(const packet::FlowKey& flow) const {
 void SessionStore::PrefetchSession(SessionId id) const {
   if (id / kSessionsPerPage >= pages_.size()) return;
   const Session* entries = pages_[id / kSessionsPerPage].entries;
-  if (entries != nullptr) PrefetchEntry(entries[id % kSessionsPerPage]);
+  if (entries == nullptr) return;
+  PrefetchEntry(entries[id % kSessionsPerPage]);
+  pool_.PrefetchId(*entries);
 }
 
 SessionId SessionStore::ChooseId() {

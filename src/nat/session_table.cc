@@ -189,17 +189,18 @@ Time SessionTable::EndDueQuarantines(Time now) {
 
 void SessionTable::PrefetchRemovals(std::span<const SessionId> ids) const {
   PrefetchBatch<const Session*> sessions;
-  for (const SessionId id : ids) {
+  PrefetchEach(ids, [&](SessionId id) {
     const Session* session = GetSession(id);
-    if (session == nullptr) continue;
-    PrefetchForWrite(session, sizeof(*session));
+    if (session == nullptr) return;
+    PrefetchSession(id);
     sessions.push_back(session);
-  }
+  });
   PrefetchBatch<PortIndex> ports;
   PrefetchEach(sessions, [&](const Session* session) {
     const PortIndex port = ports.emplace_back(GetPortSpace().ToIndex(session->GetPublicEndpoint()));
     PrefetchFlow(session->GetFlow());
     PrefetchVmCount(session->vm_index);
+    pool().PrefetchShare(session->tenant);
     PrefetchEndpoint(session->GetPublicEndpoint());
     ports_.PrefetchRelease(port, session->GetFlow(), session->vm);
   });

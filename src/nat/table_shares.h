@@ -21,6 +21,7 @@ class TableShares {
 
   explicit TableShares(uint32_t max_session_count);
 
+  void PrefetchTenant(TenantId tenant) const { session_counts_.prefetch(tenant); }
   void AddSession(TenantId tenant);
   void RemoveSession(TenantId tenant);
 

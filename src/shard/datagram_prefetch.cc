@@ -69,6 +69,7 @@ void PrefetchDatagrams(std::span<const Bytes> datagrams, const VmDirectory& vms,
         return closed_flows.push_back({slice, flow, vm});
       }
       slice->PrefetchHome(flow);
+      slice->sessions().pool().PrefetchShare(flow.tenant);
       new_flows.push_back({slice, flow, vm, slice->sessions().PrefetchPortChoice(flow, vm)});
     });
   });
