@@ -313,6 +313,7 @@ void PortAllocator::AddNewestRelease(const PortRelease& release) {
 }
 
 void PortAllocator::AddOldestRelease(const PortRelease& release) {
+  queue_.TouchChainHead(release.port);
   if (queue_.HasServed(release.port, release.remote)) return;
   const bool has_newer_quarantine_ended = HasRestrictedPorts();
   queue_.PushOldest(release);

@@ -15,6 +15,7 @@ uint32_t CompressPosition(QuarantineQueue::Position position) {
 }  // namespace
 
 void QuarantineQueue::PushNewest(const PortRelease& release, uint32_t flow_fingerprint) {
+  TouchChainHead(release.port);
   if (const Position latest = GetLatestPosition(release.port); latest >= begin_) {
     entries_[latest - begin_].is_superseded = 1;
   }

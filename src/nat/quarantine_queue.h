@@ -36,6 +36,10 @@ class QuarantineQueue {
   // See SessionTable::ReleaseMemoryStep().
   bool ReleaseMemoryStep() { return entries_.FreeSomeBlocks(); }
 
+  // Precedes the reads for a push of `port`, with a write that changes nothing. A first read would
+  // map the kernel's zero page, whose replacement then interrupts the CPUs of all other workers.
+  void TouchChainHead(PortIndex port) { asm volatile("orl $0, %0" : "+m"(GetChainHead(port))::"cc"); }
+
   void PrefetchLatest(PortIndex port) const { PrefetchRange(&GetChainHead(port), 1); }
   // The same for the `count` ports from `first_port`.
   void PrefetchHeads(PortIndex first_port, uint32_t count) const;
