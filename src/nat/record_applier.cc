@@ -91,25 +91,18 @@ void RecordApplier::PrefetchRelease(const QuarantineRecord& record) const {
   if (ports.Contains(endpoint)) table_.ports().PrefetchQuarantine(ports.ToIndex(endpoint));
 }
 
-// Prefetches for all entries at once would stall on the CPU's limit of outstanding misses.
 template <typename Entry>
 absl::Status RecordApplier::ApplyEntry(Time now, const EntryArray<Entry>& array) {
-  constexpr size_t kPrefetchDistance = 6;
+  PrefetchBatch<Entry> entries;
+  for (size_t index = 0; index < array.size(); ++index) entries.push_back(array.GetEntry(index));
   if constexpr (std::is_same_v<Entry, SessionRecord>) {
-    for (size_t index = 0; index < array.size(); ++index) {
-      table_.PrefetchVm(array.GetEntry(index).binding.vm);
-    }
+    for (const Entry& entry : entries) table_.pool().vms().PrefetchIndex(entry.binding.vm);
+    PrefetchEach(entries, [&](const Entry& entry) { PrefetchBinding(entry.binding); });
+    PrefetchEach(entries, [&](const Entry& entry) { table_.PrefetchVm(entry.binding.vm); });
+  } else {
+    PrefetchEach(entries, [&](const Entry& entry) { PrefetchRelease(entry); });
   }
-  for (size_t index = 0; index < array.size() + kPrefetchDistance; ++index) {
-    if constexpr (std::is_same_v<Entry, SessionRecord>) {
-      if (index < array.size()) PrefetchBinding(array.GetEntry(index).binding);
-    } else {
-      if (index < array.size()) PrefetchRelease(array.GetEntry(index));
-    }
-    if (index >= kPrefetchDistance) {
-      RETURN_IF_ERROR(ApplyEntry(now, array.GetEntry(index - kPrefetchDistance)));
-    }
-  }
+  for (const Entry& entry : entries) RETURN_IF_ERROR(ApplyEntry(now, entry));
   return absl::OkStatus();
 }
 

@@ -25,10 +25,10 @@ constexpr Duration kBatchInterval = 40ms;
 
 // An owner and its buddy, with full quarantine queues.
 struct LoadedSlice {
-  explicit LoadedSlice(uint8_t prefix_length = kPrefixLength)
-      : owner({}, prefix_length), buddy({}, prefix_length) {
+  explicit LoadedSlice(uint8_t prefix_length = kPrefixLength, size_t session_count = kSessionCount)
+      : session_count(session_count), owner({}, prefix_length), buddy({}, prefix_length) {
     owner.StartOwning(now);
-    while (now < Time(100s)) ReplaceOldestSessions();
+    while (now < Time(100s) || sessions.size() < session_count) ReplaceOldestSessions();
   }
 
   void ReplaceOldestSessions() {
@@ -39,7 +39,7 @@ struct LoadedSlice {
       flow.remote.address.value += (hash >> 32) % kServerCount;
       sessions.push_back(owner.logger().Create(now, flow, VmId{vm}).session);
     }
-    for (; sessions.size() > kSessionCount; sessions.pop_front())
+    for (; sessions.size() > session_count; sessions.pop_front())
       owner.logger().Delete(now, *sessions.front());
     owner.SendRecords(now, buddy);
     owner.CommitLog(now);
@@ -48,6 +48,7 @@ struct LoadedSlice {
     buddy.RunTimers(now);
   }
 
+  size_t session_count;
   Time now;
   TestReplica owner;
   TestReplica buddy;
@@ -103,6 +104,27 @@ void TransferSnapshot(benchmark::State& state) {
     state.PauseTiming();
     learner.reset();
     state.ResumeTiming();
+  }
+}
+
+// The learner's part alone. As in a shard, the index and the entries are resident, and the table's
+// own arrays are populated first. The arguments are the prefix length and the number of sessions.
+void ApplySnapshot(benchmark::State& state) {
+  LoadedSlice slice(state.range(0), state.range(1));
+  for (SnapshotScan scan(slice.owner); !scan.IsFinished();) {
+    slice.owner.AppendChunk(slice.now, scan, /*chunk_size=*/1220);
+  }
+  std::optional<TestReplica> learner;
+  while (state.KeepRunning()) {
+    state.PauseTiming();
+    const SessionMemory& memory = learner.emplace(Settings{}, state.range(0), Time(), nullptr, /*capacity=*/1 << 22).GetPool().memory;
+    std::ranges::fill(memory.entries.first(2 * slice.session_count), Session{});
+    std::ranges::fill(memory.buckets, IndexBucket{});
+    while (!learner->table().IsPopulated()) learner->table().PopulateMemoryStep();
+    state.ResumeTiming();
+    for (const packet::PacketBuffer& chunk : slice.owner.unsent_records) {
+      SHARDNAT_CHECK(learner->applier().ApplyRecord(slice.now, chunk).ok());
+    }
   }
 }
 
@@ -166,6 +188,7 @@ BENCHMARK(FillShard)->Iterations(1)->Unit(benchmark::kMillisecond);
 BENCHMARK(ReplaceSession)->Arg(kPrefixLength)->Arg(27)->Iterations(1 << 19);
 BENCHMARK(ScanSnapshot)->Unit(benchmark::kMillisecond);
 BENCHMARK(TransferSnapshot)->Iterations(10)->Unit(benchmark::kMillisecond);
+BENCHMARK(ApplySnapshot)->Args({kPrefixLength, kSessionCount})->Args({27, 320'000})->Iterations(10)->Unit(benchmark::kMillisecond);
 BENCHMARK(ReleaseFullTable)->Iterations(10)->Unit(benchmark::kMicrosecond);
 BENCHMARK(RefuseFlow)->Iterations(100'000);
 BENCHMARK(ParseAndTranslatePacket);

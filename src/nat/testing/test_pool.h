@@ -22,8 +22,10 @@ class UnlimitedVms : public VmRegistry {
 // A pool for one worker, which no fast path reads.
 class TestPool {
  public:
+  static constexpr uint32_t kDefaultCapacity = 1 << 20;
+
   // `capacity` is a multiple of kSessionsPerPage.
-  explicit TestPool(uint32_t capacity = 1 << 20)
+  explicit TestPool(uint32_t capacity = kDefaultCapacity)
       : memory(AllocateMemory(capacity)), pool(memory, {blocks}, 0, vms_) {}
 
  private:
