@@ -38,7 +38,9 @@ class QuarantineQueue {
 
   // Precedes the reads for a push of `port`, with a write that changes nothing. A first read would
   // map the kernel's zero page, whose replacement then interrupts the CPUs of all other workers.
-  void TouchChainHead(PortIndex port) { asm volatile("orl $0, %0" : "+m"(GetChainHead(port))::"cc"); }
+  void TouchChainHead(PortIndex port) {
+    asm volatile("orl $0, %0" : "+m"(GetChainHead(port))::"cc");
+  }
 
   void PrefetchLatest(PortIndex port) const { PrefetchRange(&GetChainHead(port), 1); }
   // The same for the `count` ports from `first_port`.

@@ -98,6 +98,8 @@ struct Context {
   // The snapshots in progress, which share the worker's bounds.
   uint32_t incoming_snapshot_count = 0;
   uint32_t outgoing_snapshot_count = 0;
+  // The mean round trip to this worker's followers while it has no snapshot in progress.
+  Duration idle_round_trip_time{};
 };
 
 }  // namespace shardnat::replication

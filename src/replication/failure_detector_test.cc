@@ -160,6 +160,7 @@ TEST_F(TakeoverTest, OwnerThatNoticesTheLossOfItsFabricLastIsReplacedQuickly) {
 TEST_F(TakeoverTest, IsolatedBuddyDoesNotTakeOverDuringALongSnapshot) {
   InsertKeys(kShardA, 60'000);
   RunFor(1s);
+  GetContext(kShardA).outgoing_snapshot_count += 31;  // They leave it 64 chunks in transit.
   SetMessageFilter([](int, int, const Message&) { return std::vector<Duration>{30ms}; });
   CutFromOtherShards(kShardB);
   EXPECT_FALSE(RunUntilProtected(kShardA, kShardD, 1s));

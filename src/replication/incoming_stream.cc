@@ -41,7 +41,7 @@ void IncomingStream::HandleOffer(const Offer& offer) {
 }
 
 absl::Status IncomingStream::HandleSegment(Time now, const Segment& segment) {
-  if (segment.sequence >= next_sequence_ + kWindowSegmentCount) {
+  if (segment.sequence >= next_sequence_ + kExtendedWindowSegmentCount) {
     return MakeInvalidArgument("segment {} is beyond the window that starts at {}",
                                segment.sequence, next_sequence_);
   }
@@ -131,13 +131,17 @@ Time IncomingStream::Flush(Time now) {
   }
   preparation_deadline_ = Time::min();
   uint64_t buffered_mask = 0;
+  WindowExtension extension{kExtendedWindowSegmentCount - kWindowSegmentCount};
   for (const auto& [sequence, segment] : buffered_segments_) {
-    buffered_mask |= uint64_t{1} << (sequence - next_sequence_);
+    const size_t offset = sequence - next_sequence_;
+    extension.buffered_masks.resize(offset / kWindowSegmentCount);
+    (offset < kWindowSegmentCount ? buffered_mask : extension.buffered_masks.back()) |=
+        uint64_t{1} << offset % kWindowSegmentCount;
   }
   SendMessage(context_, slice_, owner_.shard,
               Ack{id_, offered_generation_, next_sequence_, buffered_mask, highest_transmission_,
                   now, health, context_.incoming_snapshot_count,
-                  context_.environment.GetTableRoom(), can_be_partial_});
+                  context_.environment.GetTableRoom(), can_be_partial_, std::move(extension)});
   acked_health_ = health;
   // An owner that has abandoned the stream answers the repeated ack with a Release.
   next_ack_time_ = now + context_.settings.ack_timeout;

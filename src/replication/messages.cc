@@ -27,7 +27,8 @@ auto TieFields(Segment& segment) {
 auto TieFields(Ack& ack) {
   return std::tie(ack.stream, ack.offered_generation, ack.next_sequence, ack.buffered_mask,
                   ack.highest_transmission, ack.send_time, ack.health, ack.snapshot_count,
-                  ack.table_room.is_full, ack.table_room.tenants_over_share, ack.can_be_partial);
+                  ack.table_room.is_full, ack.table_room.tenants_over_share, ack.can_be_partial,
+                  ack.window_extension);
 }
 auto TieFields(CommitNotice& notice) {
   return std::tie(notice.stream, notice.committed_sequence, notice.grant_sequence,
@@ -75,6 +76,12 @@ class FieldWriter {
     SHARDNAT_CHECK(tenants.size() <= UINT8_MAX);
     Write(static_cast<uint8_t>(tenants.size()));
     for (const TenantId tenant : tenants) Write(ToNumber(tenant));
+  }
+  void Write(const WindowExtension& extension) {
+    if (extension.segment_count == 0) return;
+    Write(extension.segment_count);
+    Write(static_cast<uint8_t>(extension.buffered_masks.size()));
+    for (const uint64_t mask : extension.buffered_masks) Write(mask);
   }
   void Write(const store::SliceRecord& record) {
     Write(static_cast<uint64_t>(record.revision));
@@ -147,6 +154,15 @@ class FieldReader {
     if (!Read(count)) return false;
     for (std::underlying_type_t<TenantId> number = 0; count > 0 && Read(number); --count) {
       tenants.push_back(TenantId{number});
+    }
+    return count == 0;
+  }
+  bool Read(WindowExtension& extension) {
+    if (bytes_.empty()) return true;
+    uint8_t count = 0;
+    if (!Read(extension.segment_count) || !Read(count)) return false;
+    for (uint64_t mask = 0; count > 0 && Read(mask); --count) {
+      extension.buffered_masks.push_back(mask);
     }
     return count == 0;
   }

@@ -42,6 +42,19 @@ struct Segment {
   bool is_deferrable = false;  // See IsDeferrable().
 };
 
+// The segments that every follower accepts before it has applied the first: the width of
+// Ack::buffered_mask.
+inline constexpr size_t kWindowSegmentCount = 64;
+// The same for a follower that sends a WindowExtension.
+inline constexpr size_t kExtendedWindowSegmentCount = 512;
+
+// The part of a follower's window beyond kWindowSegmentCount. An ack of 0.7.0 ends before it.
+struct WindowExtension {
+  uint16_t segment_count = 0;
+  // They continue Ack::buffered_mask. Missing ones are 0.
+  std::vector<uint64_t> buffered_masks;
+};
+
 // Follower to owner.
 struct Ack {
   StreamId stream;
@@ -58,6 +71,7 @@ struct Ack {
   // The follower has no table but this stream's, so it cannot take over without what it acks.
   // Release 0.7.0 does not send it.
   std::optional<bool> can_be_partial{};
+  WindowExtension window_extension{};
 };
 
 struct Grant {
@@ -143,9 +157,6 @@ inline constexpr Duration kMaxDeferral = 2ms;
 
 // The slice whose Replica takes `message`, or nothing if it is truncated.
 std::optional<SliceId> ParseSliceId(Bytes message);
-
-// The most segments that can be sent and not yet applied: the width of Ack::buffered_mask.
-inline constexpr size_t kWindowSegmentCount = 64;
 
 enum class ItemKind : uint8_t { kRecord, kSnapshotChunk, kSnapshotEnd };
 

@@ -36,6 +36,18 @@ TEST(MessagesTest, ParsesTheWireFormat) {
   EXPECT_EQ(ack.table_room.tenants_over_share, (std::vector{TenantId{9}, TenantId{256}}));
 }
 
+TEST(MessagesTest, AckMayHaveAWindowExtension) {
+  EXPECT_EQ(std::get<Ack>(ParseMessage(kAck).value()).window_extension.segment_count, 0);
+  std::vector<uint8_t> bytes(std::begin(kAck), std::end(kAck));
+  bytes.insert(bytes.end(), {1, 1, 0, 1, 0, 0, 0, 0, 0, 0, 0, 5});
+  const Ack ack = std::get<Ack>(ParseMessage(bytes).value());
+  EXPECT_EQ(ack.window_extension.segment_count, 256);
+  EXPECT_EQ(ack.window_extension.buffered_masks, std::vector<uint64_t>{5});
+  for (size_t size = sizeof(kAck) + 2; size < bytes.size(); ++size) {
+    EXPECT_FALSE(ParseMessage(Bytes(bytes).first(size))) << size;
+  }
+}
+
 TEST(MessagesTest, RejectsEveryTruncation) {
   for (size_t size = 0; size < sizeof(kAck); ++size) {
     EXPECT_FALSE(ParseMessage(Bytes(kAck).first(size))) << size;

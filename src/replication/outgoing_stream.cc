@@ -11,16 +11,18 @@ namespace {
 // For a slice without a buddy, whose new flows wait for the snapshot.
 constexpr SnapshotLimits kUrgentLimits{.chunks_per_flush = 64,
                                        .window = 128,
-                                       .window_per_millisecond = 24,
+                                       .window_per_millisecond = 32,
                                        .max_queueing_delay = 10ms};
 // At most 10 MB/s, in bursts that delay the packets of either shard by about 0.1 ms.
 constexpr SnapshotLimits kPacedLimits{
     .chunks_per_flush = 4, .window = 32, .window_per_millisecond = 8, .chunk_interval = 128us};
 
-// The window of one snapshot grows from this size. The first chunks cost the follower most,
-// because nearly every entry touches a new page of the staging table.
-constexpr size_t kInitialSnapshotWindow = 4;
-constexpr size_t kChunksPerWindowIncrement = 8;
+// The window of one snapshot starts with these, and with its share of 40 Mbit/s on the path.
+constexpr size_t kInitialWindow = 4;
+constexpr double kInitialWindowPerMillisecond = 4;
+// A flush queues the chunks that are due within this time.
+constexpr Duration kMaxBurstDuration = 1ms;
+constexpr int kIdleRoundTripSmoothingDivisor = 16;
 // For all snapshots of a saturated worker, whose other streams' acks wait behind the chunks.
 constexpr size_t kLateSnapshotWindow = 24;
 // Snapshots themselves delay the acks of a saturated worker, and each new start repeats their work.
@@ -79,7 +81,26 @@ void OutgoingStream::HandleAck(Time now, const Ack& ack) {
   follower_snapshot_count_ = ack.snapshot_count;
   can_follower_be_partial_ = ack.can_be_partial.value_or(false);
   is_installed_ |= phase_ == Phase::kLog && sender_.queued_chunk_count() == 0;
-  if (phase_ == Phase::kOffering) StartSnapshot();
+  if (phase_ == Phase::kOffering) StartSnapshot(now);
+  if (const std::optional<PathSample> sample = sender_.TakePathSample()) {
+    HandlePathSample(now, *sample);
+  }
+}
+
+void OutgoingStream::HandlePathSample(Time now, const PathSample& sample) {
+  if (snapshot_) window_->HandleSample(now, sample, GetPathDelay(), limits_.max_queueing_delay);
+  if (!is_installed_ || context_.outgoing_snapshot_count + context_.incoming_snapshot_count > 0) {
+    return;
+  }
+  // The bound keeps one stall of a follower from raising it much.
+  Duration& idle_time = context_.idle_round_trip_time;
+  idle_time += (std::min(now - sample.send_time, 2 * idle_time + 1ms) - idle_time) /
+               kIdleRoundTripSmoothingDivisor;
+}
+
+// On a network with jitter the minimum alone would make every usual round trip look like a queue.
+Duration OutgoingStream::GetPathDelay() const {
+  return std::max(sender_.GetMinRoundTripTime(), context_.idle_round_trip_time);
 }
 
 void OutgoingStream::StartEarlyAcks(LogIndex last_index) {
@@ -87,10 +108,14 @@ void OutgoingStream::StartEarlyAcks(LogIndex last_index) {
   sender_.MarkIndex(last_index);
 }
 
-void OutgoingStream::StartSnapshot() {
+void OutgoingStream::StartSnapshot(Time now) {
   phase_ = Phase::kSnapshot;
   snapshot_ = state_.StartSnapshot();
   ++context_.outgoing_snapshot_count;
+  const auto transit_count =
+      static_cast<size_t>(kInitialWindowPerMillisecond * ToMilliseconds(GetPathDelay()));
+  window_.emplace(
+      now, kInitialWindow + std::min(transit_count / GetSharingCount(), kWindowSegmentCount));
   context_.counters.Add(Counter::kSnapshotStarted);
 }
 
@@ -105,9 +130,9 @@ Time OutgoingStream::Flush(Time now, const store::SliceRecord& record, LogIndex 
     }
     deadline = offer_timer_.deadline();
   }
+  limits_ = urgency.is_snapshot_urgent ? kUrgentLimits : kPacedLimits;
   if (phase_ == Phase::kOffering) return deadline;
-  const SnapshotLimits& limits = urgency.is_snapshot_urgent ? kUrgentLimits : kPacedLimits;
-  if (now >= next_chunk_time_) QueueSnapshotChunks(now, last_index, limits);
+  if (now >= next_chunk_time_) QueueSnapshotChunks(now, last_index);
   if (IsMarkingIndexes()) {
     if (now >= keepalive_time_) {
       sender_.MarkIndex(last_index);
@@ -117,7 +142,7 @@ Time OutgoingStream::Flush(Time now, const store::SliceRecord& record, LogIndex 
     deadline = std::min(deadline, keepalive_time_);
   }
   deadline = std::min(deadline, sender_.Flush(now, urgency.is_log_deferrable && GetProgress()));
-  return CanQueueSnapshotChunk(limits) ? std::min(deadline, next_chunk_time_) : deadline;
+  return CanQueueSnapshotChunk() ? std::min(deadline, next_chunk_time_) : deadline;
 }
 
 void OutgoingStream::AnnounceCommit(LogIndex commit_index, Grant grant) {
@@ -138,30 +163,41 @@ void OutgoingStream::EndSnapshot() {
   if (std::exchange(snapshot_, nullptr)) --context_.outgoing_snapshot_count;
 }
 
-bool OutgoingStream::CanQueueSnapshotChunk(const SnapshotLimits& limits) const {
-  // A smaller window cannot shorten the path's own delay, which varies in proportion to its length.
-  const Duration path_delay = sender_.GetMinRoundTripTime();
+size_t OutgoingStream::GetMaxWindow() const {
   const auto transit_count =
-      static_cast<size_t>(limits.window_per_millisecond * ToMilliseconds(path_delay));
-  const bool is_queue_short =
-      limits.max_queueing_delay > 0s &&
-      sender_.GetQueueingDelay() < std::max(limits.max_queueing_delay, path_delay / 2);
-  const size_t max_window = is_queue_short ? kWindowSegmentCount : kWindowSegmentCount / 2;
-  const Duration timeout = context_.settings.ack_timeout;
-  const bool are_acks_late =
-      sender_.last_ack_delay() > std::min(2 * path_delay + timeout / 4, timeout * 3 / 4);
-  const size_t shared_window = are_acks_late ? kLateSnapshotWindow : limits.window + transit_count;
-  const size_t window = std::min({max_window, GetShare(shared_window, GetSharingCount()),
-                                  kInitialSnapshotWindow + transit_count / GetSharingCount() +
-                                      chunk_count_ / kChunksPerWindowIncrement});
-  return phase_ == Phase::kSnapshot && sender_.queued_chunk_count() < window;
+      static_cast<size_t>(limits_.window_per_millisecond * ToMilliseconds(GetPathDelay()));
+  // A link takes a growing burst that is reordered for loss, which ends a planned snapshot.
+  const size_t max_count =
+      limits_.max_queueing_delay > 0s ? sender_.GetMaxChunkCount() : kWindowSegmentCount / 2;
+  return std::min(max_count, GetShare(limits_.window + transit_count, GetSharingCount()));
 }
 
-void OutgoingStream::QueueSnapshotChunks(Time now, LogIndex last_index,
-                                         const SnapshotLimits& limits) {
-  const size_t sharing_count = GetSharingCount();
-  const size_t max_count = GetShare(limits.chunks_per_flush, sharing_count);
-  for (size_t count = 0; count < max_count && CanQueueSnapshotChunk(limits); ++count) {
+bool OutgoingStream::CanQueueSnapshotChunk() const {
+  if (phase_ != Phase::kSnapshot) return false;
+  const Duration timeout = context_.settings.ack_timeout;
+  const bool are_acks_late =
+      sender_.last_ack_delay() >
+      std::min(2 * sender_.GetMinRoundTripTime() + timeout / 4, timeout * 3 / 4);
+  const size_t max_window =
+      are_acks_late ? GetShare(kLateSnapshotWindow, GetSharingCount()) : GetMaxWindow();
+  return sender_.queued_chunk_count() < std::min(window_->GetSize(), max_window);
+}
+
+// A whole window in one burst would overflow a short queue, and delay all else in a long one.
+Duration OutgoingStream::GetChunkInterval() const {
+  return std::max(limits_.chunk_interval * static_cast<int64_t>(GetSharingCount()),
+                  GetPathDelay() / static_cast<int64_t>(window_->GetSize()));
+}
+
+void OutgoingStream::QueueSnapshotChunks(Time now, LogIndex last_index) {
+  if (phase_ != Phase::kSnapshot) return;
+  const Duration interval = GetChunkInterval();
+  const size_t max_count = GetShare(limits_.chunks_per_flush, GetSharingCount());
+  // A worker with long iterations makes up for them, or its window would never fill and grow.
+  next_chunk_time_ = std::max(next_chunk_time_, now - limits_.max_queueing_delay / 2);
+  for (size_t count = 0;
+       count < max_count && next_chunk_time_ <= now + kMaxBurstDuration && CanQueueSnapshotChunk();
+       ++count) {
     if (snapshot_->IsFinished()) {
       sender_.QueueItem({ItemKind::kSnapshotEnd, {}});
       sender_.MarkIndex(last_index);
@@ -173,9 +209,7 @@ void OutgoingStream::QueueSnapshotChunks(Time now, LogIndex last_index,
     const size_t size = snapshot_->ReadChunk(now, chunk);
     if (size == 0) continue;
     sender_.QueueItem({ItemKind::kSnapshotChunk, Bytes(chunk).first(size)});
-    next_chunk_time_ =
-        now + limits.chunk_interval * static_cast<int64_t>((count + 1) * sharing_count);
-    ++chunk_count_;
+    next_chunk_time_ += interval;
     if (const Duration interval = context_.settings.min_snapshot_chunk_interval; interval > 0s) {
       next_chunk_time_ = now + interval;
       return;

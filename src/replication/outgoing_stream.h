@@ -11,12 +11,12 @@ namespace shardnat::replication {
 // All snapshots that one worker sends, and all that one worker receives, share these equally.
 struct SnapshotLimits {
   size_t chunks_per_flush = 0;  // Bounds the sender's work in one iteration.
-  // The unacked chunks. Bounds the receiver's work in one iteration, and the queue in front of it.
+  // The unacked chunks, whatever the SnapshotWindow of each snapshot allows.
   size_t window = 0;
-  // Added to `window` for each millisecond of the minimum round trip, because those chunks are in
+  // Added to `window` for each millisecond of the path's round trip, because those chunks are in
   // transit and not in the queue.
   double window_per_millisecond = 0;
-  // Below this queueing delay, one snapshot may fill its stream's whole window instead of half.
+  // The target of each SnapshotWindow.
   Duration max_queueing_delay{};
   Duration chunk_interval{};
 };
@@ -99,11 +99,15 @@ class OutgoingStream {
 
   // The number of snapshots that share the bounds of this worker or of the follower's.
   size_t GetSharingCount() const;
-  bool CanQueueSnapshotChunk(const SnapshotLimits& limits) const;
+  void HandlePathSample(Time now, const PathSample& sample);
+  Duration GetPathDelay() const;
+  size_t GetMaxWindow() const;
+  bool CanQueueSnapshotChunk() const;
+  Duration GetChunkInterval() const;
   bool IsMarkingIndexes() const { return phase_ == Phase::kLog || IsEarlySnapshotOpen(); }
-  void StartSnapshot();
+  void StartSnapshot(Time now);
   void EndSnapshot();
-  void QueueSnapshotChunks(Time now, LogIndex last_index, const SnapshotLimits& limits);
+  void QueueSnapshotChunks(Time now, LogIndex last_index);
   bool IsAckOverdue(Time now) const;
 
   Context& context_;
@@ -117,6 +121,8 @@ class OutgoingStream {
   Phase phase_;
   SegmentSender sender_;
   std::unique_ptr<SnapshotReader> snapshot_;
+  std::optional<SnapshotWindow> window_;  // From the start of the snapshot.
+  SnapshotLimits limits_;                 // As of the last Flush().
   bool is_installed_ = false;  // The follower has acked the snapshot's end, if there is one.
   bool can_follower_be_partial_ = false;
   std::optional<LogIndex> first_early_index_;
@@ -124,7 +130,6 @@ class OutgoingStream {
   Time keepalive_time_;
   bool is_grant_current_ = false;  // A lease was granted since the last keepalive.
   Time next_chunk_time_ = Time::min();
-  size_t chunk_count_ = 0;
   uint32_t follower_snapshot_count_ = 0;
   std::optional<uint64_t> acked_generation_;
   Time last_ack_time_ = Time::min();

@@ -1,12 +1,22 @@
 #include "replication/segment_sender.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace shardnat::replication {
 namespace {
 
 constexpr int kRoundTripSmoothingDivisor = 8;
 constexpr int kRoundTripsPerTimeout = 2;
+
+// `offset` counts from Ack::next_sequence.
+bool IsBuffered(const Ack& ack, size_t offset) {
+  const std::vector<uint64_t>& masks = ack.window_extension.buffered_masks;
+  const size_t index = offset / kWindowSegmentCount;
+  if (index > masks.size()) return false;
+  const uint64_t mask = index == 0 ? ack.buffered_mask : masks[index - 1];
+  return (mask >> offset % kWindowSegmentCount & 1) != 0;
+}
 
 }  // namespace
 
@@ -42,13 +52,39 @@ bool SegmentSender::HandleAck(Time now, const Ack& ack) {
       ack.highest_transmission > last_transmission_) {
     return false;
   }
-  while (first_sequence_ < ack.next_sequence) RemoveAckedEntry(now);
-  for (size_t offset = 0; offset < sent_count_; ++offset) {
-    if ((ack.buffered_mask >> offset & 1) != 0) queue_[offset].is_buffered = true;
+  while (first_sequence_ < ack.next_sequence) {
+    RecordArrival(now, ack, queue_.front());
+    RemoveAckedEntry(now);
   }
+  for (size_t offset = 0; offset < sent_count_; ++offset) {
+    if (!IsBuffered(ack, offset)) continue;
+    RecordArrival(now, ack, queue_[offset]);
+    queue_[offset].is_buffered = true;
+  }
+  window_size_ = std::min(kWindowSegmentCount + ack.window_extension.segment_count,
+                          kExtendedWindowSegmentCount);
   highest_acked_transmission_ = std::max(highest_acked_transmission_, ack.highest_transmission);
   follower_time_ = std::max(follower_time_, ack.send_time);
   return true;
+}
+
+void SegmentSender::RecordArrival(Time now, const Ack& ack, const Entry& entry) {
+  if (entry.is_buffered) return;
+  delivered_chunk_count_ += entry.chunk_count;
+  if (entry.transmission == ack.highest_transmission) {
+    sampled_transmission_ = {entry.last_send_time, entry.delivered_chunk_count};
+  }
+  // An earlier ack is that of a previous transmission, which was only late.
+  if (entry.is_retransmitted && now - entry.last_send_time >= GetMinRoundTripTime()) {
+    ++lost_segment_count_;
+  }
+}
+
+std::optional<PathSample> SegmentSender::TakePathSample() {
+  const auto sampled = std::exchange(sampled_transmission_, std::nullopt);
+  if (!sampled) return std::nullopt;
+  return PathSample{sampled->send_time, delivered_chunk_count_ - sampled->delivered_chunk_count,
+                    std::exchange(lost_segment_count_, 0)};
 }
 
 void SegmentSender::RemoveAckedEntry(Time now) {
@@ -95,19 +131,22 @@ Time SegmentSender::Flush(Time now, bool is_deferrable) {
   // Fast retransmission: a segment is lost if one that was transmitted later has arrived.
   for (size_t offset = 0; offset < sent_count_; ++offset) {
     const Entry& entry = queue_[offset];
-    if (!entry.is_buffered && entry.transmission < highest_acked_transmission_) Retransmit(offset);
+    if (!entry.is_buffered && entry.transmission < highest_acked_transmission_)
+      Retransmit(now, offset);
   }
   if (sent_count_ == 0) {
     timer_.Restart(now, timer_.timeout());
   } else if (now >= GetRetransmissionTime() && timer_.ConsumeExpiry(now)) {
-    Retransmit(0);
+    Retransmit(now, 0);
   }
-  while (sent_count_ < std::min(queue_.size(), kWindowSegmentCount)) {
+  // Only a snapshot has congestion control. Records that wait for the window share a segment.
+  const size_t window_size = queued_chunk_count_ > 0 ? window_size_ : kWindowSegmentCount;
+  while (sent_count_ < std::min(queue_.size(), window_size)) {
     Entry& entry = queue_[sent_count_];
     entry.first_send_time = now;
     entry.is_deferrable = is_deferrable;
     if (sent_count_ + 1 == queue_.size()) entry.echoed_time = follower_time_;
-    Transmit(sent_count_++);
+    Transmit(now, sent_count_++);
   }
   return sent_count_ > 0 ? GetRetransmissionTime() : kNever;
 }
@@ -117,18 +156,20 @@ Time SegmentSender::GetRetransmissionTime() const {
   return timer_.deadline() + (oldest.is_deferrable && !oldest.is_retransmitted ? kMaxDeferral : 0s);
 }
 
-void SegmentSender::Transmit(size_t offset) {
+void SegmentSender::Transmit(Time now, size_t offset) {
   Entry& entry = queue_[offset];
+  entry.last_send_time = now;
+  entry.delivered_chunk_count = delivered_chunk_count_;
   entry.transmission = ++last_transmission_;
   SendMessage(context_, slice_, shard_,
               Segment{stream_, first_sequence_ + offset, entry.transmission, entry.echoed_time,
                       entry.items, entry.is_deferrable && !entry.is_retransmitted});
 }
 
-void SegmentSender::Retransmit(size_t offset) {
+void SegmentSender::Retransmit(Time now, size_t offset) {
   queue_[offset].is_retransmitted = true;
   context_.counters.Add(Counter::kRetransmission);
-  Transmit(offset);
+  Transmit(now, offset);
 }
 
 }  // namespace shardnat::replication

@@ -7,6 +7,7 @@
 
 #include "replication/messages.h"
 #include "replication/retransmission_timer.h"
+#include "replication/snapshot_window.h"
 
 namespace shardnat::replication {
 
@@ -31,6 +32,9 @@ class SegmentSender {
   // Returns false for an ack that is older than an earlier one or acks what was never sent.
   bool HandleAck(Time now, const Ack& ack);
 
+  // Returns what the last ack has shown, or nothing if it has acked no new transmission.
+  std::optional<PathSample> TakePathSample();
+
   // Sends what is new or lost. Returns the time of the next retransmission.
   Time Flush(Time now, bool is_deferrable);
 
@@ -45,6 +49,11 @@ class SegmentSender {
   // These count the segments and the snapshot's chunks, with its end, that are unsent or unacked.
   size_t GetQueueLength() const { return queue_.size(); }
   size_t queued_chunk_count() const { return queued_chunk_count_; }
+  // How many chunks may be queued. If the follower's window allows it, the rest is left for
+  // records, which then never wait behind a chunk.
+  size_t GetMaxChunkCount() const {
+    return std::max(window_size_ - kWindowSegmentCount, kWindowSegmentCount);
+  }
   // When the oldest unacked segment was first sent, or kNever.
   Time GetOldestSendTime() const { return sent_count_ > 0 ? queue_[0].first_send_time : kNever; }
   Time last_advance_time() const { return last_advance_time_; }
@@ -53,9 +62,6 @@ class SegmentSender {
   // 0 before the first sample.
   Duration round_trip_time() const { return round_trip_time_; }
   Duration GetMinRoundTripTime() const { return min_round_trip_time_.value_or(0s); }
-  Duration GetQueueingDelay() const {
-    return std::max<Duration>(round_trip_time_ - GetMinRoundTripTime(), 0s);
-  }
 
  private:
   struct Entry {
@@ -63,11 +69,18 @@ class SegmentSender {
     size_t chunk_count = 0;
     std::optional<LogIndex> index;
     Time first_send_time;
+    Time last_send_time;
+    uint64_t delivered_chunk_count = 0;  // The stream's, at `last_send_time`.
     Time echoed_time = Time::min();
     uint64_t transmission = 0;   // The latest.
     bool is_deferrable = false;  // Its first transmission may be up to kMaxDeferral late.
     bool is_retransmitted = false;
     bool is_buffered = false;  // The follower has it, but lacks an earlier one.
+  };
+
+  struct SampledTransmission {
+    Time send_time;
+    uint64_t delivered_chunk_count = 0;
   };
 
   struct AckedMark {
@@ -77,8 +90,9 @@ class SegmentSender {
 
   Entry& GetUnsentEntry(size_t required_size);
   Time GetRetransmissionTime() const;  // A segment is unacked.
-  void Transmit(size_t offset);
-  void Retransmit(size_t offset);
+  void Transmit(Time now, size_t offset);
+  void Retransmit(Time now, size_t offset);
+  void RecordArrival(Time now, const Ack& ack, const Entry& entry);
   void RemoveAckedEntry(Time now);
 
   Context& context_;
@@ -91,6 +105,11 @@ class SegmentSender {
   uint64_t first_sequence_ = 0;  // Of queue_[0].
   size_t sent_count_ = 0;        // The entries before this offset have been sent.
   size_t queued_chunk_count_ = 0;
+  size_t window_size_ = kWindowSegmentCount;  // The follower's.
+  uint64_t delivered_chunk_count_ = 0;        // Also those that the follower has only buffered.
+  // These two are for the next PathSample.
+  std::optional<SampledTransmission> sampled_transmission_;
+  size_t lost_segment_count_ = 0;
   uint64_t last_transmission_ = 0;
   uint64_t highest_acked_transmission_ = 0;
   Time follower_time_ = Time::min();

@@ -117,7 +117,10 @@ void ApplySnapshot(benchmark::State& state) {
   std::optional<TestReplica> learner;
   while (state.KeepRunning()) {
     state.PauseTiming();
-    const SessionMemory& memory = learner.emplace(Settings{}, state.range(0), Time(), nullptr, /*capacity=*/1 << 22).GetPool().memory;
+    const SessionMemory& memory =
+        learner.emplace(Settings{}, state.range(0), Time(), nullptr, /*capacity=*/1 << 22)
+            .GetPool()
+            .memory;
     std::ranges::fill(memory.entries.first(2 * slice.session_count), Session{});
     std::ranges::fill(memory.buckets, IndexBucket{});
     while (!learner->table().IsPopulated()) learner->table().PopulateMemoryStep();
@@ -188,7 +191,11 @@ BENCHMARK(FillShard)->Iterations(1)->Unit(benchmark::kMillisecond);
 BENCHMARK(ReplaceSession)->Arg(kPrefixLength)->Arg(27)->Iterations(1 << 19);
 BENCHMARK(ScanSnapshot)->Unit(benchmark::kMillisecond);
 BENCHMARK(TransferSnapshot)->Iterations(10)->Unit(benchmark::kMillisecond);
-BENCHMARK(ApplySnapshot)->Args({kPrefixLength, kSessionCount})->Args({27, 320'000})->Iterations(10)->Unit(benchmark::kMillisecond);
+BENCHMARK(ApplySnapshot)
+    ->Args({kPrefixLength, kSessionCount})
+    ->Args({27, 320'000})
+    ->Iterations(10)
+    ->Unit(benchmark::kMillisecond);
 BENCHMARK(ReleaseFullTable)->Iterations(10)->Unit(benchmark::kMicrosecond);
 BENCHMARK(RefuseFlow)->Iterations(100'000);
 BENCHMARK(ParseAndTranslatePacket);

@@ -29,7 +29,8 @@ class TestReplica : private SessionDelegate,
  public:
   explicit TestReplica(const Settings& settings, uint8_t prefix_length = 32, Time now = {},
                        FlowEventSink* flow_events = nullptr, uint32_t capacity = kDefaultCapacity)
-      : TestPool(capacity), SessionReplica(settings, {kExamplePublicAddress, prefix_length},
+      : TestPool(capacity),
+        SessionReplica(settings, {kExamplePublicAddress, prefix_length},
                        Random(now.time_since_epoch().count()), now, *this, pool, flow_events) {}
 
   const TestPool& GetPool() const { return *this; }
