@@ -267,8 +267,13 @@ void Reconfigurer::DriveLearner(Time now, Reason reason,
                                 std::optional<store::ReplicaId> preferred_buddy) {
   const OutgoingStream& learner = *log_.learner();
   log_.SetPartialLearnerAllowed(now, MayRecordPartialBuddy(now, reason));
+  // Its link is down, but no other shard could start a snapshot before it is back.
+  const bool is_only_candidate =
+      reason == Reason::kFailed && learner.GetProtection(now) == Protection::kBuddyUnreachable &&
+      !selector_.FindReplacement(now, search_start_, GetRequirement(now, reason));
   // If this machine's links flap, a snapshot that started again after each outage might never end.
-  if (reason != Reason::kFailed && learner.IsSynchronizing(now) && !log_.is_learner_proposed() &&
+  if ((reason != Reason::kFailed || is_only_candidate) && learner.IsSynchronizing(now) &&
+      !log_.is_learner_proposed() &&
       (IsFailure(learner.GetProtection(now)) || unhealthy_since_ != kNever)) {
     return;
   }
@@ -307,7 +312,9 @@ void Reconfigurer::DriveLearner(Time now, Reason reason,
     // No read can show that the proposal will never apply.
     if (records_.CanWrite(now)) records_.SubmitForcedWrite(now);
   } else {
-    if (has_failed) history_.RecordFailedAttempt(now, learner.follower().shard);
+    if (has_failed && !is_only_candidate) {
+      history_.RecordFailedAttempt(now, learner.follower().shard);
+    }
     log_.DropLearner();
   }
 }
@@ -343,13 +350,16 @@ Time Reconfigurer::ProveLivenessInStore(Time now) {
     generation_before_proofs_ = generation;
   }
   // If this owner has found a learner, the buddy has a witness that hears the owner, or has none.
+  const bool has_learner = log_.learner() != nullptr &&
+                           log_.learner()->GetProtection(now) != Protection::kBuddyUnreachable;
   const Duration first_timeout =
-      log_.learner() != nullptr ? context_.settings.ack_timeout : context_.heartbeat_interval;
+      has_learner ? context_.settings.ack_timeout : context_.heartbeat_interval;
   const Duration timeout =
       std::max(first_timeout, GetLivenessProofTimeout(generation - generation_before_proofs_));
   const Time due_time = liveness_proof_time_ + timeout / kProofsPerTimeout;
   if (now < due_time) return due_time;
-  if (!log_.is_learner_proposed() && !log_.CanProposeLearner() && records_.CanWrite(now)) {
+  if (!log_.is_learner_proposed() && !(has_learner && log_.CanProposeLearner()) &&
+      records_.CanWrite(now)) {
     liveness_proof_time_ = now;
     records_.SubmitForcedWrite(now);
   }

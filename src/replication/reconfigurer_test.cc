@@ -141,6 +141,32 @@ TEST_F(LargeClusterTest, ManyDeadCandidatesAreSkippedQuickly) {
   EXPECT_TRUE(RunUntilProtected(kShardA, kShardC, 250ms));
 }
 
+class OnlyCandidateTest : public ReplicaFixture<3> {
+ protected:
+  // Returns the time from the end of the learner's outage to two copies.
+  Duration MeasureRecovery(Duration outage_duration) {
+    DropMessages(
+        [](int, int, const Message& message) { return std::holds_alternative<Offer>(message); });
+    CrashShard(kShardB);
+    RunFor(kDetectionTime + 5ms);
+    GetFaults(kShardC).unreachable_shards = {kShardA};
+    RunFor(outage_duration);
+    GetFaults(kShardC).unreachable_shards = {};
+    DropMessages([](int, int, const Message&) { return false; });
+    const Time start = now();
+    EXPECT_TRUE(RunUntilProtected(kShardA, kShardC));
+    return now() - start;
+  }
+};
+
+TEST_F(OnlyCandidateTest, ContinuesAfterAShortOutage) {
+  EXPECT_LT(MeasureRecovery(kDetectionTime + 10ms) / 1ms, 80);
+}
+
+TEST_F(OnlyCandidateTest, StartsAgainAtTheEndOfALongOutage) {
+  EXPECT_LT(MeasureRecovery(1100ms) / 1ms, 80);
+}
+
 using TwoShardTest = ReplicaFixture<2>;
 
 TEST_F(TwoShardTest, RestartedOwnerBecomesBuddyAtOnceAndOwnerAfterItsHoldDown) {
