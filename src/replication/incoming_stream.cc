@@ -125,11 +125,11 @@ Time IncomingStream::GetLeaseEndTime(Time previous_end_time) const {
 
 Time IncomingStream::Flush(Time now) {
   const Health health = context_.environment.GetHealth();
-  if (now < next_ack_time_ && health == acked_health_) return next_ack_time_;
-  if (now < preparation_deadline_ && is_staging_ && !state_.IsStagingReady()) {
-    return preparation_deadline_;
+  const bool is_preparing = now < preparation_deadline_ && is_staging_ && !state_.IsStagingReady();
+  if (!is_preparing && std::exchange(preparation_deadline_, Time::min()) != Time::min()) {
+    next_ack_time_ = Time::min();
   }
-  preparation_deadline_ = Time::min();
+  if (now < next_ack_time_ && health == acked_health_) return next_ack_time_;
   uint64_t buffered_mask = 0;
   WindowExtension extension{kExtendedWindowSegmentCount - kWindowSegmentCount};
   for (const auto& [sequence, segment] : buffered_segments_) {
@@ -138,13 +138,14 @@ Time IncomingStream::Flush(Time now) {
     (offset < kWindowSegmentCount ? buffered_mask : extension.buffered_masks.back()) |=
         uint64_t{1} << offset % kWindowSegmentCount;
   }
-  SendMessage(context_, slice_, owner_.shard,
-              Ack{id_, offered_generation_, next_sequence_, buffered_mask, highest_transmission_,
-                  now, health, context_.incoming_snapshot_count,
-                  context_.environment.GetTableRoom(), can_be_partial_, std::move(extension)});
+  SendMessage(
+      context_, slice_, owner_.shard,
+      Ack{id_, offered_generation_, next_sequence_, buffered_mask, highest_transmission_, now,
+          health, context_.incoming_snapshot_count, context_.environment.GetTableRoom(),
+          can_be_partial_, std::move(extension), is_preparing});
   acked_health_ = health;
   // An owner that has abandoned the stream answers the repeated ack with a Release.
-  next_ack_time_ = now + context_.settings.ack_timeout;
+  next_ack_time_ = is_preparing ? preparation_deadline_ : now + context_.settings.ack_timeout;
   return next_ack_time_;
 }
 

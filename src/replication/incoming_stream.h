@@ -70,7 +70,7 @@ class IncomingStream {
   uint64_t offered_generation_;
   bool is_staging_;
   bool is_activated_ = false;
-  // Until then the first ack, which starts the snapshot, waits for the staging table to be ready.
+  // Until then a paced snapshot waits for the staging table to be ready.
   Time preparation_deadline_ = Time::min();
   uint64_t next_sequence_ = 0;
   uint64_t highest_transmission_ = 0;

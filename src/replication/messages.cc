@@ -28,7 +28,7 @@ auto TieFields(Ack& ack) {
   return std::tie(ack.stream, ack.offered_generation, ack.next_sequence, ack.buffered_mask,
                   ack.highest_transmission, ack.send_time, ack.health, ack.snapshot_count,
                   ack.table_room.is_full, ack.table_room.tenants_over_share, ack.can_be_partial,
-                  ack.window_extension);
+                  ack.window_extension, ack.is_preparing);
 }
 auto TieFields(CommitNotice& notice) {
   return std::tie(notice.stream, notice.committed_sequence, notice.grant_sequence,

@@ -72,6 +72,9 @@ struct Ack {
   // Release 0.7.0 does not send it.
   std::optional<bool> can_be_partial{};
   WindowExtension window_extension{};
+  // Chunks would still be slow to apply, so only an urgent snapshot should send any. Release 0.7.0
+  // delays its first ack instead.
+  std::optional<bool> is_preparing{};
 };
 
 struct Grant {

@@ -14,8 +14,11 @@ constexpr SnapshotLimits kUrgentLimits{.chunks_per_flush = 64,
                                        .window_per_millisecond = 32,
                                        .max_queueing_delay = 10ms};
 // At most 10 MB/s, in bursts that delay the packets of either shard by about 0.1 ms.
-constexpr SnapshotLimits kPacedLimits{
-    .chunks_per_flush = 4, .window = 32, .window_per_millisecond = 8, .chunk_interval = 128us};
+constexpr SnapshotLimits kPacedLimits{.chunks_per_flush = 4,
+                                      .window = 32,
+                                      .window_per_millisecond = 8,
+                                      .chunk_interval = 128us,
+                                      .awaits_preparation = true};
 
 // The window of one snapshot starts with these, and with its share of 40 Mbit/s on the path.
 constexpr size_t kInitialWindow = 4;
@@ -79,6 +82,7 @@ void OutgoingStream::HandleAck(Time now, const Ack& ack) {
   table_room_ = ack.table_room;
   last_ack_time_ = now;
   follower_snapshot_count_ = ack.snapshot_count;
+  is_follower_preparing_ = ack.is_preparing.value_or(false);
   can_follower_be_partial_ = ack.can_be_partial.value_or(false);
   is_installed_ |= phase_ == Phase::kLog && sender_.queued_chunk_count() == 0;
   if (phase_ == Phase::kOffering) StartSnapshot(now);
@@ -173,7 +177,9 @@ size_t OutgoingStream::GetMaxWindow() const {
 }
 
 bool OutgoingStream::CanQueueSnapshotChunk() const {
-  if (phase_ != Phase::kSnapshot) return false;
+  if (phase_ != Phase::kSnapshot || (is_follower_preparing_ && limits_.awaits_preparation)) {
+    return false;
+  }
   const Duration timeout = context_.settings.ack_timeout;
   const bool are_acks_late =
       sender_.last_ack_delay() >

@@ -19,6 +19,7 @@ struct SnapshotLimits {
   // The target of each SnapshotWindow.
   Duration max_queueing_delay{};
   Duration chunk_interval{};
+  bool awaits_preparation = false;  // See Ack::is_preparing.
 };
 
 // The owner's end of a stream: an offer, then a snapshot interleaved with the log, then the log.
@@ -124,6 +125,7 @@ class OutgoingStream {
   std::optional<SnapshotWindow> window_;  // From the start of the snapshot.
   SnapshotLimits limits_;                 // As of the last Flush().
   bool is_installed_ = false;  // The follower has acked the snapshot's end, if there is one.
+  bool is_follower_preparing_ = false;
   bool can_follower_be_partial_ = false;
   std::optional<LogIndex> first_early_index_;
   RetransmissionTimer offer_timer_;

@@ -33,6 +33,8 @@ class ReplicaCluster::Process final : public Environment, public store::StoreCli
     Message parsed = ParseMessage(message).value();
     if (Ack* ack = std::get_if<Ack>(&parsed); ack != nullptr && faults_.cannot_be_partial) {
       ack->can_be_partial.reset();
+      ack->window_extension = {};
+      ack->is_preparing.reset();
     }
     const std::vector<Duration> delays =
         cluster_.filter_ ? cluster_.filter_(index_, receiver, parsed) : std::vector<Duration>{0s};
