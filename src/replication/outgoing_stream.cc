@@ -128,6 +128,10 @@ Time OutgoingStream::Flush(Time now, const store::SliceRecord& record, LogIndex 
   if (IsBroken()) return kNever;
   Time deadline = kNever;
   if (acked_generation_ < record.generation) {
+    // Commits wait for this ack, and not for the backoff of an earlier offer.
+    if (std::exchange(offered_generation_, record.generation) != record.generation) {
+      offer_timer_.Reset();
+    }
     if (offer_timer_.ConsumeExpiry(now)) {
       SendMessage(context_, slice_, follower_.shard,
                   Offer{id_, follower_.incarnation, is_continuation_, record});

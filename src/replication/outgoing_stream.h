@@ -129,6 +129,7 @@ class OutgoingStream {
   bool can_follower_be_partial_ = false;
   std::optional<LogIndex> first_early_index_;
   RetransmissionTimer offer_timer_;
+  uint64_t offered_generation_ = 0;
   Time keepalive_time_;
   bool is_grant_current_ = false;  // A lease was granted since the last keepalive.
   Time next_chunk_time_ = Time::min();

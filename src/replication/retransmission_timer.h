@@ -19,6 +19,12 @@ class RetransmissionTimer {
     deadline_ = now + timeout_;
   }
 
+  // Returns the timer to the state of a new one.
+  void Reset() {
+    timeout_ = {};
+    deadline_ = Time::min();
+  }
+
   // Returns whether the timer has expired, and if so starts it again.
   bool ConsumeExpiry(Time now) {
     if (now < deadline_) return false;
