@@ -115,8 +115,8 @@ TEST(OpenFaultIssuesTest, RunOfIgnoredPingsMovesNoSlice) {
 
 // B takes the slice over, because it does not hear A. C can neither hand its own slice over nor
 // reach a router, and does not hear B, so it sends the lookups of its overflow to A.
-uint64_t CountSwapsAfterFiveCutsHaveSettled(bool has_lookups) {
-  Options options{.shard_count = 3};
+uint64_t CountSwapsAfterFiveCutsHaveSettled(bool has_lookups, uint64_t seed = 1) {
+  Options options{.seed = seed, .shard_count = 3};
   SetPortCount(options, 20);
   OwnershipScenario sim(options);
   sim.network().DropMessages({.from = {kShardA}, .to = {kShardB}});
@@ -138,7 +138,11 @@ uint64_t CountSwapsAfterFiveCutsHaveSettled(bool has_lookups) {
 // See journal/amplified-seeds.md.
 TEST(OpenFaultIssuesTest, BuddyWithoutStoreRepliesLeavesTheSliceToALiveOwner) {
   ASSERT_EQ(CountSwapsAfterFiveCutsHaveSettled(/*has_lookups=*/false), 0);
-  const uint64_t swap_count = CountSwapsAfterFiveCutsHaveSettled(/*has_lookups=*/true);
+  // It depends on the order in which the links time out.
+  uint64_t swap_count = 0;
+  for (uint64_t seed = 1; seed <= 8 && swap_count == 0; ++seed) {
+    swap_count = CountSwapsAfterFiveCutsHaveSettled(/*has_lookups=*/true, seed);
+  }
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(swap_count, 0), "swap_count");
 }
 

@@ -198,9 +198,9 @@ TEST(OpenLimitIssuesTest, ThreeFloodingTenantsLeaveLookupsForAQuietOne) {
 
 // Tenant 2's servers flood it with fragments. Returns how many of tenant 1's 200 fragmented replies
 // are delivered.
-int64_t CountFragmentedRepliesBesideAFlood(int flooding_server_count) {
+int64_t CountFragmentedRepliesBesideAFlood(int flooding_server_count, uint64_t seed = 1) {
   constexpr int kFloodRepliesPerMs = 90;
-  Scenario sim;
+  Scenario sim({.seed = seed});
   std::vector<RawFlow> flows;
   FlowSpec spec{.protocol = Protocol::kUdp, .inside_port = 5000};
   for (uint32_t server = 0; std::ssize(flows) <= flooding_server_count; ++server) {
@@ -232,7 +232,11 @@ int64_t CountFragmentedRepliesBesideAFlood(int flooding_server_count) {
 
 TEST(OpenLimitIssuesTest, ThreeFloodingServersLeaveFragmentsForAnotherTenant) {
   ASSERT_EQ(CountFragmentedRepliesBesideAFlood(/*flooding_server_count=*/1), 200);
-  const int64_t reply_count = CountFragmentedRepliesBesideAFlood(/*flooding_server_count=*/3);
+  // The seed decides which routers the servers share.
+  int64_t reply_count = 200;
+  for (uint64_t seed = 1; seed <= 8 && reply_count == 200; ++seed) {
+    reply_count = CountFragmentedRepliesBesideAFlood(/*flooding_server_count=*/3, seed);
+  }
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply_count, 200), "reply_count");
 }
 
