@@ -48,20 +48,22 @@ class SaturatedNetworkScenario : public Scenario {
     const size_t first_id = traffic().packets().size();
     for (Duration elapsed{}; elapsed < duration; elapsed += 1ms) {
       for (int count = 0; count < slice_count_ * 3 / 8; ++count) {
-        const Flow& flow = traffic().flows()[next_flow_index_++ % traffic().flows().size()];
+        const Flow& flow = traffic().flows()[next_flow_index_++ % (4 * slice_count_)];
         for (const Side side : {Side::kServer, Side::kVm}) traffic().SendPacket(flow, side, 1200);
       }
       for (int count = 0; count < extra_packet_rate_ / 1000; ++count) {
         traffic().SendPacket(traffic().flows().front(), count % 2 == 0 ? Side::kServer : Side::kVm,
                              1200);
       }
+      RunShortFlows();
       RunFor(1ms);
     }
     const std::deque<SentPacket>& packets = traffic().packets();
     const Time end_time = packets.back().send_time - 200ms;
     return std::count_if(packets.begin() + static_cast<ptrdiff_t>(first_id), packets.end(),
                          [&](const SentPacket& packet) {
-                           return packet.send_time < end_time && packet.delivery_time == kNever;
+                           return std::cmp_less(packet.flow->index, 4 * slice_count_) &&
+                                  packet.send_time < end_time && packet.delivery_time == kNever;
                          });
   }
 
@@ -81,11 +83,28 @@ class SaturatedNetworkScenario : public Scenario {
 
   // CountLostPackets() sends these to slice 0 in addition.
   void SetExtraPacketRate(int packets_per_second) { extra_packet_rate_ = packets_per_second; }
+  // It also opens these, which send 10 large packets if they are admitted within 500 ms.
+  void SetNewFlowRate(int flows_per_second) { new_flow_rate_ = flows_per_second; }
 
  private:
+  void RunShortFlows() {
+    for (due_flow_count_ += new_flow_rate_ / 1000.0; due_flow_count_ >= 1; --due_flow_count_) {
+      const auto slice = static_cast<SliceId>(traffic().flows().size() % slice_count_);
+      opening_flows_.push_back(&traffic().OpenFlow(PlaceOnSlice({GetVm(2)}, slice)));
+    }
+    std::erase_if(opening_flows_, [&](const Flow* flow) {
+      if (!flow->is_established) return now() > flow->start_time + 500ms;
+      for (int count = 0; count < 10; ++count) traffic().SendPacket(*flow, Side::kServer, 1200);
+      return true;
+    });
+  }
+
   const int slice_count_;
   size_t next_flow_index_ = 0;
   int extra_packet_rate_ = 0;
+  int new_flow_rate_ = 0;
+  double due_flow_count_ = 0;
+  std::vector<const Flow*> opening_flows_;
 };
 
 void ExpectRecoveryAfterTheShardReturns(int bytes_per_second, Duration queue_time,
@@ -138,6 +157,22 @@ TEST(SaturatedNetworkTest, SliceThatSaturatesAnyShardStopsMoving) {
   sim.SetExtraPacketRate(0);
   sim.CountLostPackets(1s);
   EXPECT_EQ(sim.CountLostPackets(1s), 0);
+}
+
+// The new flows alone would fill the links, and the established ones need half.
+TEST(SaturatedNetworkTest, NewFlowsGiveWayToEstablishedOnes) {
+  SaturatedNetworkScenario sim(MakeOptions(/*shard_count=*/4, /*shards_per_machine=*/1), 12'000'000,
+                               20ms);
+  sim.SetNewFlowRate(3000);
+  sim.CountLostPackets(3s);
+  EXPECT_LT(sim.CountLostPackets(2s), 1200);  // 5% of the established flows' packets.
+  EXPECT_GT(sim.GetCount("refused.overload"), 1000);
+  EXPECT_EQ(sim.CountOwnerChanges(), 0);
+  sim.SetNewFlowRate(700);  // About 850 fit.
+  sim.CountLostPackets(3s);
+  const uint64_t refusal_count = sim.GetCount("refused.overload");
+  EXPECT_EQ(sim.CountLostPackets(500ms), 0);
+  EXPECT_EQ(sim.GetCount("refused.overload"), refusal_count);
 }
 
 // A machine that got all lost slices would be saturated, and pass its own on to the next one.

@@ -255,6 +255,7 @@ void Router::UpdateRoutes(Time now) {
     const RouteTable::PathFault fault = routes_.GetPathFault(peer);
     state.is_path_degraded = fault == RouteTable::PathFault::kDegraded;
     state.is_path_congested = fault == RouteTable::PathFault::kCongested;
+    state.is_path_dropping = routes_.IsPathDropping(peer);
     link->PublishState(AsBytes(wire::EncodeState(state)));
   }
 }

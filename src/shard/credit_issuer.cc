@@ -35,7 +35,9 @@ std::span<const CreditIssuer::Packet* const> CreditIssuer::TakeBatch(Time now,
                                                                      InputState input_state) {
   queue_.ReleasePackets();
   batch_.clear();
-  const size_t max_count = input_state == InputState::kDrained ? kBatchSize : kMinBatchSize;
+  const size_t max_count = throttle_.GetAllowedCount(
+      now, input_state == InputState::kDrained ? kBatchSize : kMinBatchSize);
+  if (max_count == 0) return batch_;
   size_t count = 0;
   size_t discarded_count = 0;
   while (count < max_count && discarded_count < kMaxDiscardsPerBatch && !queue_.IsEmpty()) {
@@ -64,6 +66,7 @@ std::span<const CreditIssuer::Packet* const> CreditIssuer::TakeBatch(Time now,
       ++count;
     }
   }
+  throttle_.RecordPackets(now, count);
   if (count == max_count || discarded_count > 0) {
     UpdateLimit(now, count, discarded_count);
   } else if (queue_.IsEmpty()) {

@@ -7,6 +7,7 @@
 #include "absl/functional/function_ref.h"
 #include "base/node_core.h"
 #include "fastpath/admission_credits.h"
+#include "shard/admission_throttle.h"
 #include "shard/first_packet_queue.h"
 
 namespace shardnat::shard {
@@ -34,6 +35,11 @@ class CreditIssuer {
   // process, which are valid until the next call, and frees their credits.
   std::span<const Packet* const> TakeBatch(Time now, InputState input_state);
   const FirstPacketQueue& queue() const { return queue_; }
+  // Whether TakeBatch() would take a packet.
+  bool HasDuePacket(Time now) const {
+    return !queue_.IsEmpty() && throttle_.GetAllowedCount(now, 1) > 0;
+  }
+  AdmissionThrottle& throttle() { return throttle_; }
   // For a packet that only the worker could recognize as a first packet. It is processed at once,
   // but holds its credit until a batch has room for it. Counts a refusal if it returns false.
   bool TryBorrowCredit(Time now, TenantId tenant);
@@ -56,6 +62,7 @@ class CreditIssuer {
   const Duration max_packet_age_;
   FirstPacketQueue queue_;  // A borrowed credit has an empty datagram.
   std::vector<const Packet*> batch_;
+  AdmissionThrottle throttle_;
 
   // A packet has waited too long since the queue was last empty. The rate of a backlog's start is
   // no evidence: other work often slows a worker down for a fraction of a second.

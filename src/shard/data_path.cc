@@ -124,7 +124,7 @@ bool DataPath::ReadFirstPackets(Time now, InputState input_state, FirstPacketRea
     }
   }
   for (const SliceInput& input : first_packets_) handler_.HandleInput(input);
-  return has_unread_first_packets_ || !credits_.queue().IsEmpty();
+  return has_unread_first_packets_ || credits_.HasDuePacket(now_);
 }
 
 void DataPath::HandleFirstPacket(Time now, Time arrival_time, Bytes datagram) {

@@ -69,7 +69,8 @@ class DataPath {
   // A borrowed credit counts here, but not in HasFirstPackets().
   bool ReadFirstPackets(Time now, InputState input_state, FirstPacketReader read);
   bool HasFirstPackets() const {
-    return has_unread_first_packets_ || credits_.queue().GetByteCount() > 0;
+    return has_unread_first_packets_ ||
+           (credits_.queue().GetByteCount() > 0 && credits_.HasDuePacket(now_));
   }
 
   void FlushDatagrams() { batch_.Flush(sender_); }

@@ -98,6 +98,8 @@ void WorkerContext::AssessPaths() {
   }
   saturation.RecordPaths(now, paths);
   links.SetCongested(saturation.IsCongested(now));
+  data_path.credits().throttle().RecordPaths(now, announcer.IsDropping(),
+                                             saturation.IsCongested(now));
 }
 
 replication::TableRoom WorkerContext::GetTableRoom() const {

@@ -37,6 +37,8 @@ class PathQuality {
   }
   // Whether the last sample lost so many datagrams that copies would only displace others.
   bool IsCongested() const { return is_congested_; }
+  // Whether the last sample lost over 5% of its datagrams.
+  bool IsDropping() const { return is_dropping_; }
   // Whether this sample or the last had a loss, so that a verdict needs more than the idle probes.
   bool NeedsProbes(Time now) const {
     return (had_loss_ || probes_.GetExcessiveLossCount() != 0) && !IsDegraded(now);
@@ -65,6 +67,7 @@ class PathQuality {
   Tally datagrams_;
   bool had_loss_ = false;
   bool is_congested_ = false;
+  bool is_dropping_ = false;
   Time loss_time_ = Time::min();
   int lossy_sample_count_ = 0;  // Each sample without a loss cancels one.
   Duration hold_down_{};

@@ -50,6 +50,7 @@ std::string EncodeState(const RouterState& state) {
   message.set_is_impaired(state.is_impaired);
   message.set_is_path_degraded(state.is_path_degraded);
   message.set_is_path_congested(state.is_path_congested);
+  message.set_is_path_dropping(state.is_path_dropping);
   return message.SerializeAsString();
 }
 
@@ -84,7 +85,7 @@ RouterState DecodeRouterState(Bytes bytes) {
   proto::RouterState message;
   if (!message.ParseFromArray(bytes.data(), bytes.size())) return {};
   return {message.route_count(), message.is_impaired(), message.is_path_degraded(),
-          message.is_path_congested()};
+          message.is_path_congested(), message.is_path_dropping()};
 }
 
 }  // namespace shardnat::wire

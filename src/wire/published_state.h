@@ -56,6 +56,7 @@ struct RouterState {
   bool is_path_degraded = false;
   // Set instead if that path is up and another shard's is degraded too, which load can explain.
   bool is_path_congested = false;
+  bool is_path_dropping = false;  // See tunnel::PathQuality::IsDropping().
 };
 
 std::string EncodeState(const ShardState& state);

@@ -49,6 +49,7 @@ class RouteAnnouncer {
   }
   // Whether at least half of them report this path and another shard's as degraded.
   bool IsCongested() const { return DoHalfOfTheRoutersReport(&RouterState::is_path_congested); }
+  bool IsDropping() const { return DoHalfOfTheRoutersReport(&RouterState::is_path_dropping); }
   bool IsAnyLinkUp() const;
   bool HasReadyRouter() const;
 
