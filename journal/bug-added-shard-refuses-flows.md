@@ -62,6 +62,7 @@ One run of the whole `peak-dedicated.toml` lost no packet from before the add to
 ## Cost
 
 - At the start of a real overload, the busiest tenants' flows wait up to 400 ms instead of 150 to 300, and the worker refuses that excess itself: 3,552 packets at three times its capacity in the unit test.
+  That is no wrong answer: XDP refused those packets before, they count as `overload` in the same way, and the test asserts that every batch stays full, so only the excess is refused.
 - A new owner's ledgers take 1 ms for each capped tenant until all have started. A flow that comes sooner starts its ledger alone, with a datagram to every slice. When each flow had another tenant, an add took 27,000 datagrams instead of 6,000 on idle workers.
 
 **Tests.** `NewHomeTest.ShortBacklogRefusesNoFlow`, `AdmissionRecoveryTest.BusyWorkersRefuseNoFlowOfThousandsOfCappedTenants`, `SliceTest.BacklogShrinksWhileEachPollFollowsManyNewFlows`,

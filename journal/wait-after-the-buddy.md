@@ -28,10 +28,15 @@ On real processes at peak, one invalid run each of five losses, the median slice
 The worst slice had 154 to 185 ms in seven of the ten losses. The other three had 264 to 368 ms. Two of them coincide with a generator that waited 240 and 365 ms for a CPU, and the third was not examined.
 
 The other changes were not timed alone. With them and admission during a snapshot, one run of `large-shard.toml` on 13 CPUs refused nothing, and its longest wait was 243 ms.
+A second run refused nothing either, but waited 516 ms, with a stall of 498 ms and generators that were 2.6 s late; it was not traced. Two runs with under half the sessions had 218 and 261 ms.
+
+`test_overload.py` had two copies again after 3.4 s in one run, and after over 6 s in two on a busier machine. Two runs of a build without these changes took 2.4 s, and the builds also differ otherwise.
+The time share may take turns from a starved worker's snapshots. One batch for any iteration over 20 ms would rule that out, and was not measured.
 
 ## What remains
 
 - **The log's initial window.** A new owner has 128 uncommitted entries at most, and the window doubles with each round trip to a buddy that is busy with its snapshot.
   That added 13 ms in a loss at peak, and stopped admission for 20 ms in `large-shard.toml`. A larger window lets a slow buddy commit flows too late ([admission-credits.md](admission-credits.md#full-tables)).
+- **The worker's one queue.** In `large-shard.toml` the routers' copies kept it full for 80 ms after the takeover, and the first grants waited behind them. The worker then admitted about 100,000 flows/s, with all of its CPU.
 - **One round trip for the grant.** A new owner could inherit its unused quota through the log. That needs a new record, and a commit before each return of quota.
 - **Caps below the ports of the silent slices** still wait for the last slice, or for 200 ms.

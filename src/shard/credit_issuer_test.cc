@@ -17,11 +17,14 @@ class CreditIssuerTest : public testing::Test {
     return true;
   }
   // Each iteration lasts 1 ms, in which the tenant takes every credit that it can.
-  void RunFlood(Duration duration, InputState input_state) {
+  // Returns the number of packets that the batches had.
+  size_t RunFlood(Duration duration, InputState input_state) {
+    size_t admitted_count = 0;
     for (const Time end_time = now_ + duration; now_ < end_time; now_ += 1ms) {
       for (int count = 0; count < 100 && TrySendPacket(kTenant);) ++count;
-      TakeBatch(input_state);
+      admitted_count += TakeBatch(input_state).size();
     }
+    return admitted_count;
   }
   std::vector<TenantId> TakeBatch(InputState input_state = InputState::kDrained) {
     std::vector<TenantId> tenants;
@@ -37,10 +40,13 @@ class CreditIssuerTest : public testing::Test {
 };
 
 TEST_F(CreditIssuerTest, CreditsFollowTheTimeThatOtherInputLeaves) {
-  RunFlood(3s, InputState::kDrained);
+  // Every batch is full, so only the excess is refused. The worker itself refuses no more than the
+  // tenant's initial credits exceed the batches of 400 ms.
+  EXPECT_EQ(RunFlood(3s, InputState::kDrained), 3000 * 32);
   EXPECT_NEAR(entry_.credits.GetLimit(), 3200, 100);
-  const uint64_t revoked_count = issuer_.total_refusal_count();  // At the overload's start.
-  RunFlood(3s, InputState::kBacklogged);
+  const uint64_t revoked_count = issuer_.total_refusal_count();
+  EXPECT_LE(revoked_count, fastpath::AdmissionCredits::kMaxLimit / 2 - 400 * 32);
+  EXPECT_EQ(RunFlood(3s, InputState::kBacklogged), 3000 * 8);
   EXPECT_NEAR(entry_.credits.GetLimit(), 800, 40);
   EXPECT_LT(now_ - issuer_.queue().GetEarliestArrival(), 60ms);
   EXPECT_EQ(issuer_.total_refusal_count(), revoked_count);
