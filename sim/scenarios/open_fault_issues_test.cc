@@ -10,6 +10,23 @@ namespace {
 
 constexpr SliceId kSlice = OwnershipScenario::kSlice;
 
+// The buddy keeps its whole table while it stages the snapshot, so its acks cannot count.
+bool IsFlowAdmittedAfterTheOwnersRestart(Duration chunk_interval) {
+  Options options;
+  UseSlowSnapshots(options, chunk_interval);
+  OwnershipScenario sim(options);
+  sim.ConnectFlows(150);
+  sim.cluster().RestartProcess(kShardA);
+  sim.RunFor(100ms);
+  return sim.ConnectFlow(sim.MakeFlowSpec(), 1s).is_established;
+}
+
+TEST(OpenFaultIssuesTest, FlowIsAdmittedDuringASlowSnapshotToTheSameBuddy) {
+  ASSERT_TRUE(IsFlowAdmittedAfterTheOwnersRestart(/*chunk_interval=*/1ms));
+  const bool is_admitted = IsFlowAdmittedAfterTheOwnersRestart(/*chunk_interval=*/20ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_admitted), "is_admitted");
+}
+
 // Expects that no reply is lost unless it was sent while the router was down.
 int CountRepliesLostInARouterRestart(bool loses_machine) {
   constexpr Duration kRestartDuration = 5ms;

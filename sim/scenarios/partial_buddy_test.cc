@@ -55,6 +55,18 @@ TEST(PartialBuddyTest, ReusedTupleWaitsUntilThePartialBuddyHasItsSession) {
   EXPECT_TRUE(has_session());
 }
 
+TEST(PartialBuddyTest, FlowWhoseHostHasLostItsTableContinues) {
+  OwnershipScenario sim(MakeOptions());
+  const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec(packet::Protocol::kUdp));
+  sim.ConnectFlows(150);
+  sim.cluster().CrashNode(kShardB);
+  sim.cluster().CrashNode(Node::Host(0));
+  sim.cluster().StartNode(Node::Host(0));
+  sim.RunFor(300ms);
+  EXPECT_TRUE(sim.ProbeFlow(flow, Side::kVm));
+  EXPECT_TRUE(sim.GetSlice(kSlice).is_buddy_partial);
+}
+
 TEST(PartialBuddyTest, SlowBuddyThatHasALinkIsReplacedOnlyByAWholeOne) {
   OwnershipScenario sim(MakeOptions());
   sim.ConnectFlows(150);
