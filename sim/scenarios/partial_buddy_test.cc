@@ -67,6 +67,28 @@ TEST(PartialBuddyTest, FlowWhoseHostHasLostItsTableContinues) {
   EXPECT_TRUE(sim.GetSlice(kSlice).is_buddy_partial);
 }
 
+TEST(PartialBuddyTest, PausedBuddyKeepsItsRoleOnlyWithoutAdmissionDuringASnapshot) {
+  for (const bool admit_during_snapshot : {true, false}) {
+    SCOPED_TRACE(admit_during_snapshot);
+    Options options = MakeOptions();
+    options.shard.replication.admit_during_snapshot = admit_during_snapshot;
+    OwnershipScenario sim(options);
+    sim.ConnectFlows(150);
+    sim.cluster().PauseNode(kShardB);
+    sim.RunFor(200ms);
+    EXPECT_EQ(sim.ConnectFlow(sim.MakeFlowSpec(), 100ms).is_established, admit_during_snapshot);
+    sim.cluster().ResumeNode(kShardB);
+    sim.RunFor(100ms);
+    ASSERT_EQ(sim.GetBuddy(kSlice) == kShardB, !admit_during_snapshot);
+    if (admit_during_snapshot) continue;
+
+    sim.cluster().CrashNode(kShardA);
+    ASSERT_TRUE(sim.WaitForRole(kShardB, replication::Role::kOwner));
+    sim.AuditAllFlows();
+    EXPECT_EQ(sim.counters()["double_losses"], 0);
+  }
+}
+
 TEST(PartialBuddyTest, SlowBuddyThatHasALinkIsReplacedOnlyByAWholeOne) {
   OwnershipScenario sim(MakeOptions());
   sim.ConnectFlows(150);

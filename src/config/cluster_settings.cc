@@ -14,6 +14,7 @@ replication::Settings ReadReplicationSettings(TomlReader& reader) {
   reader.Read("failover.hold_down", settings.hold_down);
   reader.Read("failover.max_hold_down", settings.max_hold_down);
   reader.Read("failover.spread_buddies", settings.spread_buddies);
+  reader.Read("failover.admit_during_snapshot", settings.admit_during_snapshot);
   reader.Read("failover.ack_timeout", settings.ack_timeout);
   reader.CheckStatus("failover", replication::ValidateSettings(settings));
   return settings;

@@ -253,7 +253,8 @@ BuddySelector::Requirement Reconfigurer::GetRequirement(Time now, Reason reason)
 // Until the snapshot ends, this worker has the only copy that can take over. So a whole buddy that
 // still has a link stays, and so does any whole buddy of a worker that may itself be failing.
 bool Reconfigurer::MayRecordPartialBuddy(Time now, Reason reason) const {
-  if (reason != Reason::kFailed || log_.buddy() == nullptr || !records_.CanRecordPartialBuddy() ||
+  if (!context_.settings.admit_during_snapshot || reason != Reason::kFailed ||
+      log_.buddy() == nullptr || !records_.CanRecordPartialBuddy() ||
       now < log_.learner()->start_time() + kMinPartialSnapshotDuration) {
     return false;
   }

@@ -28,6 +28,12 @@ struct Settings {
   // simultaneous failures lose sessions, but shards must run below half of their capacity.
   // See journal/buddy-layout.md.
   bool spread_buddies = true;
+  // Replaces an unreachable buddy before the end of the learner's snapshot, so that admission
+  // resumes in a time that does not grow with the table. But a buddy that was only paused has then
+  // lost its role, and the owner has the only whole copy until that end. Disable it if machines
+  // often pause, and a second failure matters more than refused flows.
+  // See journal/admission-during-a-snapshot.md.
+  bool admit_during_snapshot = true;
 
   // An idle log sends an empty segment this often. Its ack renews the lease.
   Duration keepalive_interval = 50ms;
