@@ -9,8 +9,8 @@ namespace {
 // A chunk has about 50 sessions or 170 releases, which take the follower some 15 us.
 
 // For a slice without a buddy, whose new flows wait for the snapshot.
-constexpr SnapshotLimits kUrgentLimits{.chunks_per_flush = 64,
-                                       .window = 128,
+constexpr SnapshotLimits kUrgentLimits{.chunks_per_flush = 32,
+                                       .window = 64,
                                        .window_per_millisecond = 32,
                                        .max_queueing_delay = 10ms};
 // At most 10 MB/s, in bursts that delay the packets of either shard by about 0.1 ms.
