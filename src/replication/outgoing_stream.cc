@@ -9,10 +9,8 @@ namespace {
 // A chunk has about 50 sessions or 170 releases, which take the follower some 15 us.
 
 // For a slice without a buddy, whose new flows wait for the snapshot.
-constexpr SnapshotLimits kUrgentLimits{.chunks_per_flush = 32,
-                                       .window = 64,
-                                       .window_per_millisecond = 32,
-                                       .max_queueing_delay = 10ms};
+constexpr SnapshotLimits kUrgentLimits{
+    .chunks_per_flush = 32, .window = 64, .window_per_millisecond = 32, .max_queueing_delay = 10ms};
 // At most 10 MB/s, in bursts that delay the packets of either shard by about 0.1 ms.
 constexpr SnapshotLimits kPacedLimits{.chunks_per_flush = 4,
                                       .window = 32,
@@ -205,16 +203,9 @@ void OutgoingStream::QueueSnapshotChunks(Time now, LogIndex last_index) {
   const size_t max_count = GetShare(limits_.chunks_per_flush, GetSharingCount());
   // A worker with long iterations makes up for them, or its window would never fill and grow.
   next_chunk_time_ = std::max(next_chunk_time_, now - limits_.max_queueing_delay / 2);
-  for (size_t count = 0;
-       count < max_count && next_chunk_time_ <= now + kMaxBurstDuration && CanQueueSnapshotChunk();
+  for (size_t count = 0; count < max_count && !snapshot_->IsFinished() &&
+                         next_chunk_time_ <= now + kMaxBurstDuration && CanQueueSnapshotChunk();
        ++count) {
-    if (snapshot_->IsFinished()) {
-      sender_.QueueItem({ItemKind::kSnapshotEnd, {}});
-      sender_.MarkIndex(last_index);
-      EndSnapshot();
-      phase_ = Phase::kLog;
-      return;
-    }
     std::array<uint8_t, kMaxRecordSize> chunk;
     const size_t size = snapshot_->ReadChunk(now, chunk);
     if (size == 0) continue;
@@ -225,6 +216,12 @@ void OutgoingStream::QueueSnapshotChunks(Time now, LogIndex last_index) {
       return;
     }
   }
+  // The end is not paced, because a table that grows could have another chunk by then.
+  if (!snapshot_->IsFinished()) return;
+  sender_.QueueItem({ItemKind::kSnapshotEnd, {}});
+  sender_.MarkIndex(last_index);
+  EndSnapshot();
+  phase_ = Phase::kLog;
 }
 
 bool OutgoingStream::IsAckOverdue(Time now) const {
