@@ -118,6 +118,7 @@ void NextHopMonitor::ResolveRound(Time now, NextHopId id, const Probe& echo, End
   round.confirmation_time = now;
   PathQuality& quality = next_hops_.at(id).quality;
   if (is_counted) quality.RecordDatagrams(round.datagram_count, 0);
+  quality.RecordMissingDatagrams(round.missing_count);
   if (missing_count <= 0) {
     round.class_mask &= report.worker_class_mask;
   } else if (round.borders_outage) {

@@ -245,6 +245,15 @@ TEST_F(NextHopMonitorTest, PathThatLosesOnlyDatagramsIsDegraded) {
   EXPECT_EQ(GetHealth(kOwner), PathHealth::kDegraded);
 }
 
+TEST_F(NextHopMonitorTest, DropsAreReportedAlthoughTheWorkerHasABacklog) {
+  receivers_[kOwner].worker_stop_time = now_;
+  RunFor(300ms, /*is_sending=*/true);
+  EXPECT_FALSE(monitor_.GetState(kOwner).is_dropping);
+  loss_period_ = 10;
+  RunFor(500ms, /*is_sending=*/true);
+  EXPECT_TRUE(monitor_.GetState(kOwner).is_dropping);
+}
+
 TEST_F(NextHopMonitorTest, SlowPathsAreDegradedWithoutAWitnessAndGetOnlyIdleProbes) {
   for (const Duration one_way_delay : {30ms, 600ms}) {
     for (Receiver& receiver : receivers_) receiver.one_way_delay = one_way_delay;

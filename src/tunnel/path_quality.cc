@@ -1,12 +1,12 @@
 #include "tunnel/path_quality.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace shardnat::tunnel {
 namespace {
 
 constexpr int kLateProbeCount = 3;
-constexpr int kSamplesPerHealthPeriod = 4;
 constexpr uint64_t kToleratedLossPercent = 2;
 constexpr uint64_t kHeavyLossPercent = 25;
 constexpr uint64_t kDroppingLossPercent = 5;
@@ -66,7 +66,8 @@ uint64_t PathQuality::Tally::GetExcessiveLossCount() const {
 void PathQuality::EndSample(Time now) {
   const uint64_t lost_count = probes_.GetExcessiveLossCount() + datagrams_.GetExcessiveLossCount();
   is_congested_ = datagrams_.GetExcessiveLossCount() >= kMinCongestionLossCount;
-  is_dropping_ = datagrams_.lost_count * 100 > datagrams_.sent_count * kDroppingLossPercent;
+  is_dropping_ =
+      std::exchange(missing_count_, 0) * 100 > datagrams_.sent_count * kDroppingLossPercent;
   had_loss_ = lost_count > 0;
   lossy_sample_count_ =
       std::clamp(lossy_sample_count_ + (lost_count > 1) - !had_loss_, 0, kMaxLossySampleCount);

@@ -15,6 +15,8 @@ namespace shardnat::tunnel {
 // loss keeps returning.
 class PathQuality {
  public:
+  static constexpr int kSamplesPerHealthPeriod = 4;
+
   // Samples and hold-downs scale with `health_period`.
   explicit PathQuality(Duration health_period) : health_period_(health_period) {}
 
@@ -27,6 +29,9 @@ class PathQuality {
   // For the echo of a probe that RecordEcho() has just counted as lost.
   void RecordOvertakenEcho() { probes_.lost_count -= probes_.lost_count != 0; }
   void RecordDatagrams(uint32_t sent_count, uint32_t lost_count);
+  // For those that the next hop has not counted. They are lost only if its worker does not find
+  // them either, which a worker with a backlog reports late or never.
+  void RecordMissingDatagrams(uint32_t count) { missing_count_ += count; }
 
   // Whether none of the last probes had an echo within GetMaxRoundTrip().
   bool IsLate(Time now) const { return now >= late_time_; }
@@ -37,7 +42,7 @@ class PathQuality {
   }
   // Whether the last sample lost so many datagrams that copies would only displace others.
   bool IsCongested() const { return is_congested_; }
-  // Whether the last sample lost over 5% of its datagrams.
+  // Whether over 5% of the last sample's datagrams were missing.
   bool IsDropping() const { return is_dropping_; }
   // Whether this sample or the last had a loss, so that a verdict needs more than the idle probes.
   bool NeedsProbes(Time now) const {
@@ -65,6 +70,7 @@ class PathQuality {
   Time sample_end_ = Time::min();
   Tally probes_;
   Tally datagrams_;
+  uint64_t missing_count_ = 0;
   bool had_loss_ = false;
   bool is_congested_ = false;
   bool is_dropping_ = false;
