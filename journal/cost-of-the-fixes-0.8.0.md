@@ -16,7 +16,7 @@
 A cost of about 15% is thus possible, and these runs neither show nor exclude it. The candidates are three array lookups for a delivery, the test for a UDP packet's offloads, and the agent's checks of its devices.
 
 **The worker.** These runs say nothing. The generator offered 10% to 86% of its load, slices changed roles in four of the six, and the rates follow the vCPUs' wait. A quiet machine gave 0.7.0 84,000.
-The cost of 26 more bytes of replication for each session's end is still unknown.
+[A paired comparison](worker-cost.md#what-the-fixes-cost) later showed that the fixes cost a worker 1.7% in user space.
 
 ## On a quiet machine
 

@@ -105,3 +105,5 @@ every other change of 0.3.0, including those of the generator. Two runs of 0.2.0
 
 So the stalls shrank, but p99 did not move beyond the noise. The stall of 30 ms was not traced. The next thing to try is the
 time until a summary arrives: every change restarts each holder's scan, and flows visit the holder meanwhile.
+
+[Expiries at the start of each tick](first-packet-tail.md) continues with the XDP data path.

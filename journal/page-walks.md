@@ -100,3 +100,5 @@ One shard's `smaps` in `peak-failovers`, after its first failovers, with two ind
 
 **Nothing was changed.** Copies, quarantines, the index and the code alone exceed the target, and the unused fixed tables are under 3%. Returning empty chunks would bring a shard back
 to its steady size after a failover. The target itself needs an index that grows.
+
+[The cost of a worker in 0.8.0](worker-cost.md) continues from here.

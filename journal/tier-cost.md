@@ -161,3 +161,27 @@ In the same runs, `fastpath_benchmark --benchmark_filter=Translate` was also bui
 (three runs, both directions) differed by a median of 79 ns, or **1.8% of `tier_mixed`'s 4,466 ns**. But they range from -229 to 368 ns (-5% to 8%), so the cost
 is not distinguishable from zero. With one session the median was 17 ns. With the XDP change, the build without counting was the slower one in four of six pairs.
 This covers only the XDP program, not the workers' collection of the counts.
+
+## Release 0.8.0
+
+Nothing was changed in the XDP programs for speed. [The workers](worker-cost.md) became a little cheaper, and [spread their expiries](first-packet-tail.md).
+Three alternating runs of `tier_mixed` against 0.7.0, in their order. The vCPUs' wait includes a run of `one_worker`.
+
+| Build | vCPUs' wait, s | Packets/s | Per CPU-second | The peer | Ratio | ns: queues, workers, other threads |
+|---|---|---|---|---|---|---|
+| 47c36822 | 2 | 762k | 258k | 244k | 1.06 | 2,828, 945, 101 |
+| 4f0c1dd2 | 36 | 909k | 311k | 149k | 2.08 | 2,380, 754, 81 |
+| 47c36822 | 10 | 394k | 146k | 158k | 0.92 | 4,794, 1,867, 203 |
+| 4f0c1dd2 | 6 | 688k | 214k | 212k | 1.01 | 3,274, 1,135, 263 |
+| 47c36822 | 0 | 737k | 250k | 173k | 1.45 | 2,876, 963, 163 |
+| 4f0c1dd2 | 1 | 1,045k | 342k | 230k | 1.49 | 2,184, 676, 65 |
+
+The newer build passed a higher rate in each pair, but the ranges overlap, and the unchanged peer varied by a factor of 1.6. **The 2.08 does not meet the target:** that run's peer was the slowest of the six.
+Six earlier runs of 0.7.0 gave 1.18 to 1.55, and the median of all twelve is 1.34.
+
+**What stands in the way of 2 times:**
+
+- **The queues alone use the whole budget.** At the peer's 230k, twice its rate allows 2,175 ns. In the best run the three queues' CPUs took 2,184, so a free worker would only just reach it. Their limit is 1,560.
+- **The cost is for each second, not for each packet.** Workers used 0.69 to 0.78 CPU in all six runs, and the queues 1.9 to 2.3, at rates from 394k to 1,045k. So the result is set by the highest rate whose p99 stays under 1 ms,
+  and all six searches ended at a p99 of 0.86 to 0.98 ms. That rate depends on the hypervisor more than on the code.
+- The two untried changes above would save an estimated 3% each, which this benchmark cannot resolve.
