@@ -34,13 +34,17 @@ void ExpectDeadSessionsToEnd(Simulation& simulation, Duration timeout) {
     return flows.empty();
   };
   const uint64_t& restart_count = simulation.counters()["restarted_processes"];
+  const bool has_slow_snapshots =
+      simulation.cluster().options().shard.replication.min_snapshot_chunk_interval > 0s;
   uint64_t previous_count = 0;
   do {
     previous_count = restart_count;
     const auto is_done = [&] { return have_all_ended() || restart_count != previous_count; };
     std::ignore = simulation.RunUntil(is_done, timeout, timeout / kPollCount);
     // After a restart, nothing is committed until the snapshots have ended.
-    if (restart_count != previous_count) std::ignore = simulation.WaitUntilHealthy(timeout);
+    if (restart_count != previous_count && has_slow_snapshots) {
+      std::ignore = simulation.WaitUntilHealthy(timeout);
+    }
   } while (!flows.empty() && restart_count != previous_count);
   for (const Flow* flow : flows) {
     simulation.ReportViolation(

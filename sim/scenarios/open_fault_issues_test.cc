@@ -132,7 +132,7 @@ TEST(OpenFaultIssuesTest, RunOfIgnoredPingsMovesNoSlice) {
 
 // B takes the slice over, because it does not hear A. C can neither hand its own slice over nor
 // reach a router, and does not hear B, so it sends the lookups of its overflow to A.
-uint64_t CountSwapsAfterFiveCutsHaveSettled(bool has_lookups, uint64_t seed = 1) {
+uint64_t CountSwapsAfterFiveCutsHaveSettled(bool has_lookups, uint64_t seed) {
   Options options{.seed = seed, .shard_count = 3};
   SetPortCount(options, 20);
   OwnershipScenario sim(options);
@@ -154,10 +154,10 @@ uint64_t CountSwapsAfterFiveCutsHaveSettled(bool has_lookups, uint64_t seed = 1)
 
 // See journal/amplified-seeds.md.
 TEST(OpenFaultIssuesTest, BuddyWithoutStoreRepliesLeavesTheSliceToALiveOwner) {
-  ASSERT_EQ(CountSwapsAfterFiveCutsHaveSettled(/*has_lookups=*/false), 0);
   // It depends on the order in which the links time out.
   uint64_t swap_count = 0;
   for (uint64_t seed = 1; seed <= 8 && swap_count == 0; ++seed) {
+    ASSERT_EQ(CountSwapsAfterFiveCutsHaveSettled(/*has_lookups=*/false, seed), 0);
     swap_count = CountSwapsAfterFiveCutsHaveSettled(/*has_lookups=*/true, seed);
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(swap_count, 0), "swap_count");

@@ -198,7 +198,7 @@ TEST(OpenLimitIssuesTest, ThreeFloodingTenantsLeaveLookupsForAQuietOne) {
 
 // Tenant 2's servers flood it with fragments. Returns how many of tenant 1's 200 fragmented replies
 // are delivered.
-int64_t CountFragmentedRepliesBesideAFlood(int flooding_server_count, uint64_t seed = 1) {
+int64_t CountFragmentedRepliesBesideAFlood(int flooding_server_count, uint64_t seed) {
   constexpr int kFloodRepliesPerMs = 90;
   Scenario sim({.seed = seed});
   std::vector<RawFlow> flows;
@@ -231,10 +231,10 @@ int64_t CountFragmentedRepliesBesideAFlood(int flooding_server_count, uint64_t s
 }
 
 TEST(OpenLimitIssuesTest, ThreeFloodingServersLeaveFragmentsForAnotherTenant) {
-  ASSERT_EQ(CountFragmentedRepliesBesideAFlood(/*flooding_server_count=*/1), 200);
   // The seed decides which routers the servers share.
   int64_t reply_count = 200;
   for (uint64_t seed = 1; seed <= 8 && reply_count == 200; ++seed) {
+    ASSERT_EQ(CountFragmentedRepliesBesideAFlood(/*flooding_server_count=*/1, seed), 200);
     reply_count = CountFragmentedRepliesBesideAFlood(/*flooding_server_count=*/3, seed);
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply_count, 200), "reply_count");

@@ -134,16 +134,19 @@ TEST(SaturatedNetworkTest, LossEndsAfterTheShardReturnsWithLongQueues) {
   ExpectRecoveryAfterTheShardReturns(8'500'000, 200ms, /*recovery_time=*/4s);
 }
 
-// Every survivor is saturated, so no move can help.
+// At the lower rate every survivor is saturated, so no move can help.
 TEST(SaturatedNetworkTest, SlicesStayOnSurvivorsThatCannotCarryTheLoad) {
-  SaturatedNetworkScenario sim(MakeOptions(/*shard_count=*/4, /*shards_per_machine=*/1), 7'000'000,
-                               50ms);
-  EXPECT_EQ(sim.CountLostPackets(500ms), 0);
-  sim.cluster().CrashNode(Node::Shard(1));
-  sim.CountLostPackets(2s);
-  const uint64_t failover_count = sim.CountOwnerChanges();
-  EXPECT_GT(sim.CountLostPackets(8s), 1000);
-  EXPECT_EQ(sim.CountOwnerChanges(), failover_count);
+  for (const int bytes_per_second : {12'000'000, 7'000'000}) {
+    SCOPED_TRACE(bytes_per_second);
+    SaturatedNetworkScenario sim(MakeOptions(/*shard_count=*/4, /*shards_per_machine=*/1),
+                                 bytes_per_second, 50ms);
+    EXPECT_EQ(sim.CountLostPackets(500ms), 0);
+    sim.cluster().CrashNode(Node::Shard(1));
+    sim.CountLostPackets(2s);
+    const uint64_t failover_count = sim.CountOwnerChanges();
+    EXPECT_EQ(sim.CountLostPackets(8s) > 1000, bytes_per_second == 7'000'000);
+    EXPECT_EQ(sim.CountOwnerChanges(), failover_count);
+  }
 }
 
 TEST(SaturatedNetworkTest, SliceThatSaturatesAnyShardStopsMoving) {
