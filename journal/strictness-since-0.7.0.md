@@ -47,3 +47,28 @@ With exact numbers the present probes do decide: a restarted guest answers its s
 - The shards list the VM's sessions, and the host probes each *server* with any numbers. An ACK has the exact ones, and the host discards a RST. A silent firewall still leaves the session.
 
 Neither was tried, so the bug stays open.
+
+## From f7807378 on
+
+A second model reviewer, which had written none of it, read the later changes to existing tests, checkers, the load generator, workloads, models and mutations.
+
+| Check | What it had lost | Now |
+|---|---|---|
+| The simulator's check of former leases | It exempts dormant sessions, which hid [a wrong delivery of ICMP errors](bug-icmp-error-reaches-the-previous-vm.md) | The product is fixed, so the exemption is right |
+| `ExpectDeadSessionsToEnd()` | After any restart, its timeout began only with a healthy cluster | Only with slow snapshots |
+| `SlicesStayOnSurvivorsThatCannotCarryTheLoad` | Its case with sufficient links went when it stopped being an expected failure | Both cases run |
+| Two expected failures that try eight seeds | Their control ran on the first seed only, so a failure could have had another cause | It runs on each seed |
+
+| Change | Verdict |
+|---|---|
+| The simulator's checkers and the model's first invariant exempt an incomplete partial buddy | **A weaker promise**: a pause and a later crash can lose a slice. The guarantees say so, and [a setting](admission-during-a-snapshot.md#what-it-costs) restores the old rule. New checks cover that buddy's flows |
+| `CreditsFollowTheTimeThatOtherInputLeaves` allows 3,584 refusals by the worker, not 0 | It follows the documented wait of 400 ms. It now also requires full batches, so no fewer flows are admitted |
+| Any SYN near a fault is stranded, not lost | The manual already listed it. A SYN-ACK is still lost, and the bounds are unchanged |
+| The load's excuses of failed connects | Narrower, because the home is known. Slightly wider for one kind: a fault of any dedicated address that the tenant used in the run |
+| The load's TCP senders measure their round trip | **An easier workload** above a round trip of 200 ms, but that of real senders. Runs with the two generators are not comparable there |
+| `test_key_rotation_without_etcd_keeps_replies` | As strict for replies: it still prunes without etcd. `cluster rotate-key` no longer completes without etcd, and no test checks where it stops |
+| A lossy owner yields at once while another shard is down | Stricter. The hold-down keeps a test and a mutation, for loss that follows a takeover |
+| `NewOwnerEnforcesLimits...` lets a new owner send before it has a buddy | It follows the design. The messages are bounded, and the fake log no longer commits without a buddy |
+| Two tests of long snapshots limit the window, or use the acks of 0.7.0 | As strict. They keep the case that they were written for |
+| `large-shard.toml`, and three former expected failures | Stricter |
+| Other mutations | They follow changed code |
