@@ -39,7 +39,7 @@ The checker excuses only a buddy that the record calls partial and whose table i
 | Failure, in these and 3,500 earlier slow seeds | Cause |
 |---|---|
 | Flapping, three times, once without the partial buddy | Open, see below |
-| A former owner "may translate" a reused port | The checker was wrong. The session was dormant there, so its packets needed a commit |
+| A former owner "may translate" a reused port | The session was dormant there, so its packets needed a commit. [ICMP errors did not](bug-icmp-error-reaches-the-previous-vm.md), which is fixed |
 | A dead flow kept its session for 4 s | The checker counted a restarted buddy's snapshot of 2.1 s as part of that time |
 
 ## A stopped owner lost its traffic

@@ -30,6 +30,12 @@ inline bool NeedsRenewalFor(const Session& session, const packet::PacketView& pa
   return session.idle_state != IdleState::kCurrent && packet.kind != packet::PacketKind::kIcmpError;
 }
 
+// Whether `packet` must be dropped: an ICMP error cannot renew `session`, and without a renewal a
+// former replica does not know that no other flow has the port.
+inline bool IsErrorForStaleSession(const Session& session, const packet::PacketView& packet) {
+  return session.idle_state != IdleState::kCurrent && packet.kind == packet::PacketKind::kIcmpError;
+}
+
 // Covers the binding, `has_ended` and `connection_number`. A restart treats the other fields as
 // uncertain in any case.
 uint32_t ComputeChecksum(const Session& session);

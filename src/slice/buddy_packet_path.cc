@@ -17,7 +17,7 @@ bool CanTranslate(const TransitPacket& packet, const nat::Session& session) {
   if ((packet.IsOutbound() &&
        (kind == PacketKind::kIcmpError || !session.HasCommittedFlow(packet.header.marks))) ||
       !session.CanTranslate() || session.is_expiring ||
-      nat::NeedsRenewalFor(session, packet.view)) {
+      session.idle_state != nat::IdleState::kCurrent) {
     return false;
   }
   return packet.IsOutbound() ? session.vm == packet.header.vm

@@ -34,15 +34,17 @@ PacketVerdict JudgeOutbound(const TransitPacket& packet, const nat::Session* ses
   if (packet.view.kind != packet::PacketKind::kIcmpError && !IsFlowConfirmed(packet, *session)) {
     return kWaitForNumber;
   }
-  return packet::IsIcmpError(packet.view, packet::IcmpError::kReachabilityAnswer)
-             ? kRecordHostOutage
-             : kTranslate;
+  if (packet::IsIcmpError(packet.view, packet::IcmpError::kReachabilityAnswer)) {
+    return kRecordHostOutage;
+  }
+  return IsErrorForStaleSession(*session, packet.view) ? kRejectEndedFlow : kTranslate;
 }
 
 PacketVerdict JudgeInbound(const TransitPacket& reply, const nat::Session* session) {
   using enum PacketVerdict;
   if (session == nullptr) return kDropUnmatchedReply;
-  if (!session->CanTranslate() || nat::PacketTracker::IsVmUnreachable(*session)) {
+  if (!session->CanTranslate() || nat::PacketTracker::IsVmUnreachable(*session) ||
+      IsErrorForStaleSession(*session, reply.view)) {
     return kDropForUnusableSession;
   }
   if (nat::IsTtlExpired(reply.view)) return kAnswerExpiredTtl;

@@ -47,6 +47,13 @@ Input MakeReply(uint8_t ttl = 64) {
           {},
           nat::Direction::kInbound};
 }
+Input MakeError(nat::Direction direction) {
+  const Input input = direction == nat::Direction::kInbound ? MakeAck() : MakeReply();
+  packet::ResponseBuffer buffer;
+  const Bytes bytes = packet::BuildIcmpError(packet::ParsePacket(input.bytes),
+                                             IcmpError::kTtlExceeded, kRemote.address, buffer);
+  return {{bytes.begin(), bytes.end()}, {.vm = kVm, .tenant = kTenant}, direction};
+}
 Input MakeNotice() {
   packet::ResponseBuffer buffer;
   const Bytes bytes = packet::BuildFlowMessage(IcmpError::kCloseNotice, kFlow, buffer,
@@ -163,6 +170,17 @@ TEST(PacketVerdictTest, OutboundPackets) {
        {"other VM's SYN", MakeSyn({kNumber}, VmId{2}), kDeleting, kWaitForSession},
        {"notice", MakeNotice(), kPending, kApplyCloseNotice},
        {"host's answer", MakeReachabilityAnswer(), kOverdue, kRecordHostOutage}});
+}
+
+TEST(PacketVerdictTest, IcmpErrorsNeedACurrentSession) {
+  const Input inbound = MakeError(nat::Direction::kInbound);
+  const Input outbound = MakeError(nat::Direction::kOutbound);
+  ExpectResults(JudgePacket, {{"inbound, live", inbound, kLive, kTranslate},
+                              {"inbound, overdue", inbound, kOverdue, kDropForUnusableSession},
+                              {"inbound, dormant", inbound, kDormant, kDropForUnusableSession},
+                              {"outbound, live", outbound, kLive, kTranslate},
+                              {"outbound, overdue", outbound, kOverdue, kRejectEndedFlow},
+                              {"outbound, dormant", outbound, kDormant, kRejectEndedFlow}});
 }
 
 TEST(PacketVerdictTest, Replies) {
