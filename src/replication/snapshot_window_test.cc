@@ -66,6 +66,45 @@ TEST_F(SnapshotWindowTest, ShrinksIfAQueueOverflows) {
   EXPECT_LT(GetCount(Counter::kRetransmission), 750);
 }
 
+using SnapshotStartTest = ReplicaFixture<4>;
+
+TEST_F(SnapshotStartTest, UrgentSnapshotDoesNotWaitForTheStagingTable) {
+  GetState(kShardD).SetStagingReady(false);
+  CrashShard(kShardB);
+  EXPECT_TRUE(RunUntilProtected(kShardA, kShardD, kDetectionTime + 20ms));
+}
+
+TEST_F(SnapshotStartTest, PlannedSnapshotWaitsForTheStagingTable) {
+  GetState(kShardC).SetStagingReady(false);
+  SetIntent(kShardB, store::Membership::kDraining);
+  EXPECT_FALSE(RunUntilProtected(kShardA, kShardC, 15ms));
+  GetState(kShardC).SetStagingReady(true);
+  EXPECT_TRUE(RunUntilProtected(kShardA, kShardC, 12ms));
+}
+
+// The first offer has been repeated by then, with a timeout that doubles.
+TEST_F(SnapshotStartTest, NewRecordIsOfferedAtOnce) {
+  InsertKeys(kShardA, 60'000);
+  ASSERT_TRUE(CommitKey(kShardA, 1s));
+  const uint64_t generation = GetStoredRecord().generation;
+  Time offer_time = kNever;
+  SetMessageFilter([&](int, int receiver, const Message& message) {
+    const Offer* offer = std::get_if<Offer>(&message);
+    if (offer != nullptr && receiver == kShardD && offer->record.buddy == GetReplicaId(kShardD)) {
+      offer_time = std::min(offer_time, now());
+    }
+    return std::vector<Duration>{15ms};
+  });
+  CrashShard(kShardB);
+  ASSERT_TRUE(RunUntil(1s, [&] {
+    return GetStoredRecord().generation > generation &&
+           GetStoredRecord().buddy == GetReplicaId(kShardD);
+  }));
+  const Time write_time = now();
+  RunFor(100ms);
+  EXPECT_LE((offer_time - write_time) / 1ms, 2);
+}
+
 using SegmentWindowTest = ReplicaFixture<4>;
 
 // A follower of 0.7.0 rejects the stream at a segment beyond its window.

@@ -43,6 +43,8 @@ class KeySetState final : public ReplicatedState {
   absl::Status ApplyRecord(Time now, Bytes record, RecordPosition position) override;
   void HandleAppliedCommit(Time now, RecordPosition position) override;
   void StartStaging(Time now) override;
+  bool IsStagingReady() const override { return is_staging_ready_; }
+  void SetStagingReady(bool is_ready) { is_staging_ready_ = is_ready; }
   absl::Status ApplySnapshotChunk(Time now, Bytes chunk) override;
   void ActivateStaging(Time /*now*/) override { SHARDNAT_CHECK(IsStaging() && keys_.empty()); }
   void InstallStaging(Time now) override;
@@ -74,6 +76,7 @@ class KeySetState final : public ReplicatedState {
   std::deque<Insertion> uncommitted_;
   std::vector<Insertion> committed_;
   bool rejects_next_record_ = false;
+  bool is_staging_ready_ = true;
   bool rejects_snapshots_ = false;
   bool has_deferred_records_ = false;
 };
