@@ -82,6 +82,16 @@ TEST_F(SnapshotStartTest, PlannedSnapshotWaitsForTheStagingTable) {
   EXPECT_TRUE(RunUntilProtected(kShardA, kShardC, 12ms));
 }
 
+// At 10 MB/s for all, a sixteenth is about 490 chunks a second.
+TEST_F(SnapshotStartTest, PlannedSnapshotsToOneWorkerShareTheirRate) {
+  InsertKeys(kShardA, 20'000);
+  ASSERT_TRUE(CommitKey(kShardA, 1s));
+  GetContext(kShardC).incoming_snapshot_count += 15;
+  SetIntent(kShardB, store::Membership::kDraining);
+  EXPECT_FALSE(RunUntilProtected(kShardA, kShardC, 1500ms));
+  EXPECT_TRUE(RunUntilProtected(kShardA, kShardC, 2s));
+}
+
 // The first offer has been repeated by then, with a timeout that doubles.
 TEST_F(SnapshotStartTest, NewRecordIsOfferedAtOnce) {
   InsertKeys(kShardA, 60'000);
