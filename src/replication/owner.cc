@@ -77,6 +77,8 @@ std::optional<FormerOwnership> Owner::Reconcile(Time now) {
 
   // The buddy acks this epoch until it gets the StepDown, as if neither knew of the swap yet.
   log_.StartClosing();
+  // A learner has closed its stream at the swap, so no commit that waited for it would come.
+  if (log_.learner() != nullptr && !log_.is_learner_proposed()) log_.DropLearner();
   // The state can do without the remaining ones, whereas an aborted handoff costs a snapshot.
   deferral_deadline_ = std::min(deferral_deadline_, now + context_.settings.handoff_timeout / 2);
   if (now < deferral_deadline_) log_.AppendDeferredRecords(now);

@@ -300,6 +300,24 @@ TEST_F(HandoffTest, RepeatedPausesCauseOneTakeover) {
   EXPECT_EQ(GetStoredRecord().epoch, 2);
 }
 
+// The learner closes its stream at the swap, and so acks no further record.
+TEST_F(HandoffTest, YieldDoesNotWaitForALearner) {
+  DropMessages([](int, int receiver, const Message& message) {
+    return receiver == kShardC && std::holds_alternative<Segment>(message);
+  });
+  SetIntent(kShardB, store::Membership::kDraining);
+  ASSERT_TRUE(RunUntil(1s, [&] { return GetState(kShardC).IsStaging(); }));
+  GetFaults(kShardA) = {.health = Health::kUnusable, .is_cut_at_next_write = true};
+  ASSERT_TRUE(RunUntil(1s, [&] { return !delayed_writes().empty(); }));
+  DropMessages([](int, int, const Message&) { return false; });
+  ASSERT_TRUE(RunUntil(100ms, [&] { return !GetState(kShardC).IsStaging(); }));
+  SetLoad(true);
+  RunFor(10ms);
+  ApplySwap();
+  ASSERT_TRUE(RunUntil(1s, [&] { return IsTranslating(kShardB); }));
+  EXPECT_EQ(GetCount(Counter::kTakeover), 0);
+}
+
 TEST_F(HandoffTest, RemovedSliceLeavesNoReplica) {
   store::SliceRecord record = GetStoredRecord();
   ++record.generation;
