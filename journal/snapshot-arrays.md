@@ -50,7 +50,7 @@ The arrays are derived from each record's list of fields, so a new field needs n
 | On a path of 80 to 140 ms every ack counted as late, which left 24 chunks for all snapshots | Lateness is relative to the shortest round trip | 60,000 sessions are protected 1.2 s after a crash instead of 2.5 s |
 | On that path a handoff exceeded its 100 ms, and became a takeover | The timeout adds three round trips | No takeover, instead of two in two handoffs |
 
-One stream still has at most 64 segments in transit, which is 57 Mbit/s at 11 ms.
+One stream still had at most 64 segments in transit, which is 57 Mbit/s at 11 ms. [That limit is gone](bug-slow-snapshots.md#the-window).
 
 ## Snapshots that never ended
 
@@ -106,7 +106,7 @@ These come from the logs of runs with up to 7 vCPUs of steal time, and nothing w
 **The late learner of `large-shard.toml`.** In two runs with four workers on an idle VM, two copies took 1.41 s, and 8,350 and 8,971 packets were refused.
 Six of the eight large slices had a buddy after 0.73 s. In both runs the link to one of the learner's workers timed out 70 to 160 ms into the snapshots, and was back within 6 ms.
 The owner dropped that worker's two learners, and did not try the only candidate again for 500 ms. Without that the targets look reachable.
-Why the worker was silent is not traced; it may have waited for a chunk of the session array. The next step is to retry as soon as the link is up if no other candidate exists.
+Why the worker was silent is not traced; it may have waited for a chunk of the session array. [That guess was wrong](bug-slow-snapshots.md#the-silent-worker), and the owner now keeps its only candidate.
 
 **`redundancy_recovery_s` ended with its fault.** With a restart after 1 s, a bound of 1 s could not fail: `large-pair.toml` reported 0.93 s for 1.58.
 It now runs on until the slices are protected. That workload cannot meet its two targets of 1 s, because its only other shard returns after 1.2 s.
