@@ -15,6 +15,8 @@ One machine carries an eighth of the brief's load, on one kernel and one clock. 
 9. Do flow tags, the long lease and the fixes since 0.6.0 hold at full size, and what causes each failed bound there? That code has never run with 64 shards, and the earlier faults of scale showed with no fewer.
 10. With the snapshot off the admission path, does admission resume within 0.64 s and traffic within 140 ms at full size? 8 shards show the new code's faults first, and the full size then runs once more with the same settings.
 
+[The margin](margin.md) answers 7 and 8, and [where the time goes](where-the-time-goes.md) 9 and 10.
+
 ## The rig
 
 A part used to be a second kind of deployment, with static routes and sockets. It is now a share of the local cluster, so faults, capture, injection and BGP are the same code.
@@ -33,7 +35,7 @@ A power loss is injected: the switch isolates the node, and its process and XDP 
 This repeats [the full-size run](where-the-time-goes.md). It takes 8 to 10 minutes of 100 machines with 8 vCPUs, or 104 to 137 core-hours. 8 shards take 9 to 13.
 
 1. Copy the stripped binary, `etcd`, `bird`, `ip`, `tc`, `ethtool` and their libraries to each machine. On each, hold `/dev/cpu_dma_latency` open with the value 0.
-2. Screen the machines: each sends a datagram to every other in each `flush_interval`, beside two busy threads. Leave out the tenth with the most steal time and the longest round trips. That missed all seven machines that had heavy steal time under the real load. With four busy threads and 1.5 GB of touched memory, it missed four.
+2. Screen the machines: each sends a datagram to every other in each `flush_interval`, beside two busy threads. Leave out the tenth with the most steal time and the longest round trips. That missed all seven machines that had heavy steal time under the real load. With four busy threads and 1.5 GB of touched memory, it missed four. With five and 4 GB, it missed two slow machines in each of two runs.
 3. Write the layout, in this order: one part with etcd; 24 with a router; 32 with `threads = 4`; 32 with two shards, four to a `failure_domain`; one with the spare shard. For 8 shards the counts are 1, 3, 4, 4 and 1, with a domain for each machine.
 4. Choose `flush_interval` so that a machine sends at most 8,000 datagrams a second: 10 ms.
 5. Start every part, under `taskset -c 0-5` on shards' machines and `0-6` on routers':
@@ -42,13 +44,13 @@ This repeats [the full-size run](where-the-time-goes.md). It takes 8 to 10 minut
 options=(--scale 8 --tier strict --trace --override topology.router_count=3 --override topology.colocated_vm_fraction=0)
 for class in {0..5}; do for side in request response; do options+=(--override "flow_classes[$class].${side}_size_bytes=[60,100]"); done; done
 for index in {0..64}; do options+=(--set "shard-$index:process.cpus=[$((6 + index % 2))]"); done
-for index in {0..23}; do options+=(--set "router-$index:process.cpus=[7]"); done
+for index in {0..23}; do options+=(--set "router-$index:process.cpus=[7]" --set "router-$index:uplink.probe_address=127.0.0.1"); done
 # At full size the slowest round trips are 150 to 200 ms:
 options+=(--set failover.shard_heartbeat_interval=60ms --set failover.ack_timeout=750ms --set failover.link_health_period=4s --set fast_path.probe_interval=10ms)
 shardnat load workloads/peak-all-faults.toml --layout layout.toml --part "$part" --report-dir results "${options[@]}"
 ```
 
-6. Collect each `results` (up to 3 MB with xz), and run `scripts/load-breakdown */*.jsonl`.
+6. Collect each `results` (up to 3 MB with xz, and 0.4 MB without a collapse), and run `scripts/load-breakdown */*.jsonl`.
 
 The busiest VMs are spread because by calculation their host would open 11,000 flows a second, four times the share of the one thread that simulates it.
 With 8 shards each of the four receiving threads served one router, and three saturated at 165,000 frames a second after the loss of two shards. There are now six.

@@ -6,48 +6,66 @@ Heartbeats, probes and `link_health_period` were 4 to 10 times the default, for 
 
 A cell with three figures has the time at which half, 90% and the last of the machines or slices had finished. A cell with two has the median and the slowest 1%. Two limits are for 8 and 64 shards.
 
-## The fifth run
+## The fifth and sixth runs
 
-The fifth run (eb777055) is the first with flow tags and the long lease. **No flow broke, but slices admitted nothing for about 2 s after each fault, while their machines were 55% idle.**
-Its routers pinged their own machine, because [jitter counted as loss](bug-uplink-jitter-counts-as-loss.md). [Another page](failed-bounds-at-full-size.md) traces its five failed bounds.
+The fifth run (eb777055) was the first with flow tags and the long lease. Slices admitted nothing for about 2 s after each fault, while their machines were 55% idle. The sixth (b50b67df) has partial buddies, faster snapshots and the earlier quota exchange.
+**A slice that lost its owner now admits again after about 0.6 s, and one that lost its buddy after 0.33 s. No flow broke in either run.** [Another page](failed-bounds-at-full-size.md) traces their failed bounds.
 
-Admission is now read from each flow's home, for the slices that lost their owner or their buddy. It has resumed when a slice's last gap ends. The earlier runs give the longest gap, which is up to 1.2 s less.
+Both had the same settings. Their routers pinged their own machine, because [jitter counted as loss](bug-uplink-jitter-counts-as-loss.md) in the fifth.
+**The sixth had a faster network**, and senders that measure their round trip. So its delays, traffic stalls and CPU times do not show a gain of the gateway. On 8 shards, admission after a domain's owners were lost fell from 990 ms to 535 (dd3d0a9a), on a network that was no faster.
 
-| | Limit, and how it was counted | 8 shards, 13 machines (eb777055) | **64 shards: the fifth run** | Why the last were last |
-|---|---|---|---|---|
-| Round trip between machines, ms | Measured without the gateway, beside five busy threads | 2; 9 | 13; 49 | |
-| **Phases** | | | | |
-| The whole job, s | 220: the load is open-loop | 240 | 358 | 57 s of setup, and 74 s to stop and check |
-| Start until protected (the last slice), s | The nodes' start: 1.2 and 2.5 | 3.4 | 24.7 | Waiting: `shard add` writes one transaction for each shard, in turn |
-| Hosts and VMs ready, s | Not counted | 6.9; 6.9; 6.9 | 55; 57; 57 | Agents start in turn for 15 s. Then etcd records 42,000 VMs in 13 s |
-| Filling the sessions, s | 30 by the schedule | 30.0; 30.0; 30.0 | 30.1; 30.1; 30.1 | The schedule |
-| Outside the faults: lost packets; lost first packets, % | 0 | 0.0002; 0.008 | 0.006; 0.086 | Slower machines: those of shards 6 and 7, and 16 and 17 |
-| No fault: a slice's longest stall in 1 s, ms | The network's jitter | 18; 22; 23 | 86; 128; 195 | A slower machine. This is the control for traffic |
-| Power loss: traffic resumes, ms | 70: five probes of 10, and a round trip | 72; 76; 76 | 215; 289; 289 | |
-| Admission resumes, ms | 320: 240 to detect, two swaps of 20, and the sessions at 1.8 Gbit/s | 780; 1,000; 1,000 | **1,850; 2,690; 2,690** | Waiting for the snapshot's acks: 1,270 to 2,170 ms, after a takeover at 350 |
-| Two copies again, ms | 320 | 830; 1,130; 1,130 | 1,830; 2,640; 2,640 | The same |
-| Pause: traffic; admission; two copies (the last slice), ms | 70; 320; 320 | 16; 985; 930 | 96; 2,460; 2,440 | The same |
-| Partition of 5 s: traffic; admission of the isolated owner; of the others (the last slice), ms | 70; the cut's 5,000; 320 | 20; 5,090; 850 | 292; 5,110; 2,220 | The fault, and the snapshot |
-| Failure domain (2 and 8 shards): traffic resumes, ms | 70 | 79; 83; 83 | 190; 279; 297 | |
-| Admission resumes, ms | 320 | 1,000; 1,190; 1,490 | **2,230; 3,090; 6,580** | Waiting for the snapshots' acks. The last lost the link to its learner, and started again |
-| The longest gap of the other slices, ms | The control for admission | 100; 135; 135 | 45; 140; 320 | |
-| Two copies again, ms | 320 | 1,200; 1,300; 1,500 | 2,190; 2,800; 6,600 | The same |
-| Lost first packets of those slices | 0 | 10,600 | 160,000 | A first packet waits for about 1 s, and is then refused |
-| **Requests from 45 to 60 s, ms** | A hop is half a round trip and half a `flush_interval`: 6 and 12 | | | |
-| First packet | Five hops: 30 and 60 | 35; 53 | 57; 295 | The machine of shards 6 and 7, whose 99% was 1,180 |
-| Established packet | Three hops: 18 and 36 | 23; 35 | 33; 131 | The same |
-| A first packet waits for the buddy's ack (mean) | Two hops: 12 and 24 | 13 | 29 | Pending sessions divided by the rate |
-| **CPUs in that window** | From the limits of one core | | | |
-| All shards | 0.71 us a packet and 2.7 us a connection: 0.64 and 5.3 | 2.8 | **41** | 4.4 and 7.7 times the limit |
-| Of which XDP | 0.5 and 4.2 | 1.03 | 12.9 | 1.5 and 2.2 us a packet |
-| Of which workers, user; system | 0.14 and 1.1 | 0.79; 0.91 | 14.0; 11.2 | 34 and 63 us a connection |
-| All routers | 0.85 us a packet: 0.6 and 5.1 | 0.39 | 7.2 | Without the driver |
-| **Shares of a shard's machine, %** | | | | |
-| Computing: workers; XDP; other threads | | 5.3; 3.2; 0.3 | 9.8; 5.0; 1.1 | |
-| Sending: overlay; the machines' own tunnels | | 11; 2 | 16; 8 | |
-| Disk; steal | | Under 0.1; 2 | Under 0.1; 6 | |
-| Waiting: idle | | 76 | 55 | |
-| A worker: running; waiting for a CPU; idle | | 21; 0.4; 79 | 39; 3; 58 | A worker never blocks on an ack or on etcd |
+Admission is read from each flow's home, and has resumed when a slice's last gap ends. The earlier runs give the longest gap, which is up to 1.2 s less.
+
+| | Limit, and how it was counted | 8 shards, 13 machines (eb777055) | 64 shards: the fifth run | **The sixth run** | Why the last were last, in the sixth |
+|---|---|---|---|---|---|
+| Round trip between machines, ms | Measured without the gateway, beside five busy threads | 2; 9 | 13; 49 | 7; 25 | |
+| **Phases** | | | | | |
+| The whole job, s | 220: the load is open-loop | 240 | 358 | 334 | 52 s of setup, and 62 s to stop and check |
+| Start until protected (the last slice), s | The nodes' start: 1.2 and 2.5 | 3.4 | 24.7 | 21.7 | Waiting: `shard add` writes one transaction for each shard, in turn |
+| Hosts and VMs ready, s | Not counted | 6.9; 6.9; 6.9 | 55; 57; 57 | 50; 51; 53 | Agents start in turn. Then etcd records 42,000 VMs |
+| Filling the sessions, s | 30 by the schedule | 30.0; 30.0; 30.0 | 30.1; 30.1; 30.1 | 30.1; 30.1; 30.1 | The schedule |
+| Outside the faults: lost packets; lost first packets, % | 0 | 0.0002; 0.008 | 0.006; 0.086 | 0.0016; 0.0015 | A slower machine: one generator was up to 2.9 s late |
+| No fault: a slice's longest stall in 1 s, ms | The network's jitter | 18; 22; 23 | 86; 128; 195 | 43; 224; 513 | The same. This is the control for traffic |
+| Power loss: traffic resumes, ms | 70: five probes of 10, and a round trip | 72; 76; 76 | 215; 289; 289 | **122; 127; 127** | |
+| Admission resumes after the owner's loss, ms | 320: 240 to detect, two swaps of 20, and the sessions at 1.8 Gbit/s | 965; 1,000; 1,000 | 2,110; 2,690; 2,690 | **530; 615; 615** | |
+| After the buddy's loss, ms | 320 | 655; 780; 780 | 1,660; 2,150; 2,150 | **310; 330; 330** | |
+| Two copies again, ms | 320 | 830; 1,130; 1,130 | 1,830; 2,640; 2,640 | 730; 940; 940 | Waiting for the snapshot's acks. Sampled every 100 ms |
+| Pause: traffic; admission; two copies (the last slice), ms | 70; 320; 320 | 16; 985; 930 | 96; 2,460; 2,440 | 38; 555; 730 | The same |
+| Partition of 5 s: traffic; admission of the isolated owner; of the others (the last slice), ms | 70; the cut's 5,000; 320 | 20; 5,090; 850 | 292; 5,110; 2,220 | 40; 5,100; 320 | The fault |
+| Failure domain (2 and 8 shards): traffic resumes, ms | 70 | 79; 83; 83 | 190; 279; 297 | **118; 131; 133** | |
+| Admission resumes after the owner's loss, ms | 320 | 990; 1,000; 1,000 | 2,490; 3,320; 4,660 | **625; 735; 885** | A slower machine: on that of shards 16 and 17, the swap took 84 ms and the partial buddy 141 |
+| After the buddy's loss, ms | 320 | 1,110; 1,490; 1,490 | 2,120; 2,580; 6,580 | **325; 345; 365** | |
+| The longest gap of the other slices, ms | The control for admission | 100; 135; 135 | 45; 140; 320 | 30; 45; 80 | |
+| Two copies again, ms | 320 | 1,200; 1,300; 1,500 | 2,190; 2,800; 6,600 | 890; 1,190; 1,400 | Waiting for the snapshots' acks |
+| Lost first packets of those slices | 0 | 10,600 | 160,000 | 5,450 | They were sent to the dead shards |
+| **Requests from 45 to 60 s, ms** | A hop is half a round trip and half a `flush_interval`: 6, and 12 or 9 | | | | |
+| First packet | Five hops: 30, and 60 or 43 | 35; 53 | 57; 295 | 47; 127 | The late generator |
+| Established packet | Three hops: 18, and 36 or 26 | 23; 35 | 33; 131 | 28; 86 | The same |
+| A first packet waits for the buddy's ack (mean) | Two hops: 12, and 24 or 17 | 13 | 29 | 18 | Pending sessions divided by the rate |
+| **CPUs in that window** | From the limits of one core, for 8 and 64 shards | | | | |
+| All shards | 0.71 us a packet and 2.7 us a connection: 0.64 and 5.3 | 2.8 | 41 | **32** | 6 times the limit |
+| Of which XDP | 0.5 and 4.2 | 1.03 | 12.9 | 10.4 | 1.5, 2.2 and 1.8 us a packet |
+| Of which workers, user; system | 0.14 and 1.1 | 0.79; 0.91 | 14.0; 11.2 | 10.3; 8.7 | 34, 63 and 48 us a connection |
+| All routers | 0.85 us a packet: 0.6 and 5.1 | 0.39 | 7.2 | 5.5 | Without the driver |
+| **Shares of a shard's machine, %** | | | | | |
+| Computing: workers; XDP; other threads | | 5.3; 3.2; 0.3 | 9.8; 5.0; 1.1 | 7.4; 4.1; 1.0 | |
+| Sending: overlay; the rest, mostly the machines' own tunnels | | 11; 2 | 16; 8 | 12; 6 | |
+| Disk; steal | | Under 0.1; 2 | Under 0.1; 6 | Under 0.1; 5 | |
+| Waiting: idle | | 76 | 55 | 65 | |
+| A worker: running; waiting for a CPU; idle | | 21; 0.4; 79 | 39; 3; 58 | 30; 2; 68 | A worker never blocks on an ack or on etcd |
+
+## What stands in the way
+
+The targets are twice the limits: 640 ms for admission, and 140 ms for traffic. The sixth run met both for the power loss and the pause, and the second for the failure domain.
+
+1. **After the loss of a failure domain, 13 of the 32 slices without an owner took over 640 ms**, and the last 885. The other slices' gaps were at most 80 ms, so the network's noise does not explain it. No snapshot is waited for any more.
+   The takeover starts 337 ms after the fault (the median; at most 379), where the limit counts 240. Its swap and the partial buddy's then take 92 ms (235), and flows reach their servers again 184 ms (307) after those.
+   That last part has the quota exchange, the commit and the delivery, and was not divided further. All of it scales with the heartbeat of 60 ms or with the round trip.
+2. **Two copies are back after 2 to 4 times the limit.** A slice's older sessions have one copy until then.
+3. **CPU for a packet is 45% higher with 64 shards than with 8** (6.6 against 4.5 us on shards and routers, with the earlier build for 8), and the goal is 25%. It was 81% in the fifth run. The machines differ as much as the builds, so that is no measured gain.
+4. **Slower machines fail the strict bounds.** Each run had two of them, although the worst tenth or more had been left out after the screening.
+
+[The margin](margin.md) was measured on 8 shards.
 
 ## The first four runs
 
@@ -94,7 +112,7 @@ All had the same settings, except that the last two had spread buddies, which ha
 An earlier run with 8 shards had the first run's build, default timeouts and a `flush_interval` of 4 ms. A first packet took 24; 61 ms, and an established one 14; 29. At the power loss traffic resumed in 34 ms and admission in 1,030, against a limit of 130.
 A connection cost 53 us. It collapsed after the loss of two shards, when the overlay's threads saturated.
 
-## What stands in the way
+## What stood in the way after the fourth run
 
 1. **Snapshots.** Admission stops for 4 to 9 times its limit. A stream has a fixed window of segments, so the round trip sets its rate.
 2. **No margin is known.** The routers' machines send 340 Mbit/s, and the third run was congested at 700. The generator's retransmission timeout ignores the gateway's delay, so above about 200 ms it adds 40% to the packets, which real TCP would not.
