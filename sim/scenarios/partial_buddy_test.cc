@@ -1,5 +1,7 @@
 // Admission while a slice's new buddy receives its snapshot.
 
+#include <gtest/gtest-spi.h>
+
 #include "sim/scenarios/ownership_scenario.h"
 
 namespace shardnat::sim {
@@ -87,6 +89,20 @@ TEST(PartialBuddyTest, PausedBuddyKeepsItsRoleOnlyWithoutAdmissionDuringASnapsho
     sim.AuditAllFlows();
     EXPECT_EQ(sim.counters()["double_losses"], 0);
   }
+}
+
+// A known issue. The test above is its control.
+TEST(PartialBuddyTest, SliceOutlivesItsOwnerSoonAfterAPauseOfItsBuddy) {
+  OwnershipScenario sim(MakeOptions());
+  sim.ConnectFlows(150);
+  sim.cluster().PauseNode(kShardB);
+  sim.RunFor(200ms);
+  sim.cluster().ResumeNode(kShardB);
+  sim.RunFor(100ms);
+  sim.cluster().CrashNode(kShardA);
+  sim.RunFor(3s);
+  const bool is_taken_over = sim.GetOwner(kSlice) != kShardA;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_taken_over), "is_taken_over");
 }
 
 TEST(PartialBuddyTest, SlowBuddyThatHasALinkIsReplacedOnlyByAWholeOne) {
