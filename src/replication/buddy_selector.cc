@@ -13,6 +13,10 @@ constexpr size_t kMaxWatchedCandidateCount = 3;
 // After this many doublings a search covers every possible shard id.
 constexpr int64_t kMaxSearchStep = 17;
 
+bool IsLinkHealthy(const PeerLink& link, store::ReplicaId replica) {
+  return link.is_up && !link.is_degraded && link.incarnation == replica.incarnation;
+}
+
 size_t GetIndexInNativeShard(const store::ClusterState& state, const store::SliceRecord& record) {
   if (record.IsGroup()) return ToNumber(record.id);
   const std::vector<store::SliceRecord> slices = store::GetNativeSlices(state, record.native_shard);
@@ -86,8 +90,12 @@ std::optional<store::ReplicaId> BuddySelector::FindReplacement(Time now, Time se
 
 std::optional<store::ReplicaId> BuddySelector::FindFailbackTarget(Time now, bool has_hold_down) {
   if (!native_replica_) return std::nullopt;
-  const bool is_ready =
-      HasPassedHoldDown(now, *native_replica_) || (!has_hold_down && IsHealthy(*native_replica_));
+  // The native placement is the only one that is known to fit, so congestion is no obstacle.
+  const PeerLink link = context_.environment.GetPeerLink(record_.id, native_replica_->shard);
+  const bool is_ready = HasPassedHoldDown(now, *native_replica_) ||
+                        (!has_hold_down && IsLinkHealthy(link, *native_replica_) &&
+                         !history_.HasFailedAttemptSince(now - 2 * context_.settings.ack_timeout,
+                                                         native_replica_->shard));
   return is_ready ? native_replica_ : std::nullopt;
 }
 
@@ -122,8 +130,7 @@ std::optional<store::ReplicaId> BuddySelector::FindBuddyInOtherDomain(
 
 bool BuddySelector::IsHealthy(store::ReplicaId replica) const {
   const PeerLink link = context_.environment.GetPeerLink(record_.id, replica.shard);
-  return link.is_up && !link.is_degraded && !link.is_peer_congested &&
-         link.incarnation == replica.incarnation;
+  return IsLinkHealthy(link, replica) && !link.is_peer_congested;
 }
 
 bool BuddySelector::HasPassedHoldDown(Time now, store::ReplicaId replica) {

@@ -106,9 +106,8 @@ bool Reconfigurer::ShouldYieldToBuddy(Time now) {
   // A swap during the buddy's snapshot starts another one, whose load can cause the next swap.
   if (!is_unhealthy || (!buddy->GetProgress() && cut_off_since_ == kNever)) return false;
   // Load that has saturated this worker's paths would saturate those of any shard but the native.
-  if (cut_off_since_ > now - kImpairmentTimeout &&
-      (IsCongested(buddy->follower()) ||
-       (context_.environment.IsSaturated() && !selector_.IsNativeReplica(buddy->follower())))) {
+  if (cut_off_since_ > now - kImpairmentTimeout && !selector_.IsNativeReplica(buddy->follower()) &&
+      (context_.environment.IsSaturated() || IsCongested(buddy->follower()))) {
     return false;
   }
   // The buddy's health must be recent, because it may have failed in the same way since.
