@@ -178,6 +178,24 @@ TEST(SaturatedNetworkTest, NewFlowsGiveWayToEstablishedOnes) {
   EXPECT_EQ(sim.GetCount("refused.overload"), refusal_count);
 }
 
+uint64_t CountRefusalsBesideLoss(Node router, const Impairment& impairment) {
+  SaturatedNetworkScenario sim(MakeOptions(/*shard_count=*/4, /*shards_per_machine=*/1),
+                               100'000'000, 20ms);
+  sim.SetNewFlowRate(1000);
+  sim.CountLostPackets(500ms);
+  sim.network().ImpairMessages({{router}, {kAllShards}}, impairment);
+  sim.CountLostPackets(3s);
+  return sim.GetCount("refused.overload");
+}
+
+TEST(SaturatedNetworkTest, LossWithoutAQueueRefusesNoFlow) {
+  EXPECT_EQ(CountRefusalsBesideLoss(kAllRouters, {.loss_probability = 0.07}), 0);
+}
+
+TEST(SaturatedNetworkTest, SlowAndLossyLinkOfOneRouterRefusesNoFlow) {
+  EXPECT_EQ(CountRefusalsBesideLoss(Node::Router(0), {.loss_probability = 0.2, .delay = 3ms}), 0);
+}
+
 // A machine that got all lost slices would be saturated, and pass its own on to the next one.
 TEST(SaturatedNetworkTest, LossOfAFailureDomainSaturatesNoOtherMachine) {
   SaturatedNetworkScenario sim(MakeOptions(/*shard_count=*/10, /*shards_per_machine=*/2),

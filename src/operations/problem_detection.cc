@@ -53,7 +53,8 @@ constexpr auto kNodeRules = std::to_array<NodeRule>({
     {"shard_lossy_uplink", "shard-", kWarning, "has_lossy_uplink", true,
      "the uplink loses or delays pings; slices prefer other shards"},
     {"shard_overloaded", "shard-", kCritical, "overloaded", true,
-     "new flows exceed a worker's capacity, and the busiest tenants' are refused; see `shardnat "
+     "new flows exceed a worker's or its links' capacity, and the busiest tenants' are refused; "
+     "see `shardnat "
      "tenant list`"},
     {"router_not_ready", "router-", kWarning, "ready", false,
      "no route to a shard, or shutting down; traffic depends on other routers"},

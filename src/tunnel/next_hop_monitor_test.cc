@@ -245,11 +245,13 @@ TEST_F(NextHopMonitorTest, PathThatLosesOnlyDatagramsIsDegraded) {
   EXPECT_EQ(GetHealth(kOwner), PathHealth::kDegraded);
 }
 
-TEST_F(NextHopMonitorTest, DropsAreReportedAlthoughTheWorkerHasABacklog) {
+TEST_F(NextHopMonitorTest, DropsBehindAQueueAreReportedAlthoughTheWorkerHasABacklog) {
   receivers_[kOwner].worker_stop_time = now_;
   RunFor(300ms, /*is_sending=*/true);
-  EXPECT_FALSE(monitor_.GetState(kOwner).is_dropping);
   loss_period_ = 10;
+  RunFor(500ms, /*is_sending=*/true);
+  EXPECT_FALSE(monitor_.GetState(kOwner).is_dropping);
+  receivers_[kOwner].one_way_delay = 1ms;
   RunFor(500ms, /*is_sending=*/true);
   EXPECT_TRUE(monitor_.GetState(kOwner).is_dropping);
 }

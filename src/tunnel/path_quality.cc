@@ -1,7 +1,6 @@
 #include "tunnel/path_quality.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace shardnat::tunnel {
 namespace {
@@ -10,6 +9,8 @@ constexpr int kLateProbeCount = 3;
 constexpr uint64_t kToleratedLossPercent = 2;
 constexpr uint64_t kHeavyLossPercent = 25;
 constexpr uint64_t kDroppingLossPercent = 5;
+constexpr Duration kMinQueueingDelay = 1ms;
+constexpr int kUsualRoundTripDivisor = 16;
 constexpr int kMaxLossySampleCount = 3;
 constexpr uint64_t kMinCongestionLossCount = 100;
 
@@ -30,6 +31,10 @@ void PathQuality::RecordProbe(Time now) {
 
 void PathQuality::RecordEcho(Time now, Duration round_trip, uint32_t probe_count) {
   if (now >= sample_end_) EndSample(now);
+  ++echo_count_;
+  round_trip_sum_ += round_trip;
+  queued_echo_count_ +=
+      usual_round_trip_ && round_trip > *usual_round_trip_ * 3 / 2 + kMinQueueingDelay;
   if (now < hold_down_end_) idle_round_trip_ = round_trip;
   const bool is_timely = round_trip <= GetEchoTimeout(now);
   if (is_timely) {
@@ -63,11 +68,23 @@ uint64_t PathQuality::Tally::GetExcessiveLossCount() const {
   return lost_count * 100 > sent_count * kToleratedLossPercent ? lost_count : 0;
 }
 
+void PathQuality::DetectOverflow(Time now) {
+  is_dropping_ = missing_count_ * 100 > datagrams_.sent_count * kDroppingLossPercent &&
+                 2 * queued_echo_count_ > echo_count_;
+  if (echo_count_ > 0 && missing_count_ == 0 && !IsDegraded(now)) {
+    const Duration mean = round_trip_sum_ / echo_count_;
+    const Duration usual = usual_round_trip_.value_or(mean);
+    usual_round_trip_ = usual + (mean - usual) / (mean < usual ? 2 : kUsualRoundTripDivisor);
+  }
+  missing_count_ = 0;
+  echo_count_ = queued_echo_count_ = 0;
+  round_trip_sum_ = {};
+}
+
 void PathQuality::EndSample(Time now) {
   const uint64_t lost_count = probes_.GetExcessiveLossCount() + datagrams_.GetExcessiveLossCount();
   is_congested_ = datagrams_.GetExcessiveLossCount() >= kMinCongestionLossCount;
-  is_dropping_ =
-      std::exchange(missing_count_, 0) * 100 > datagrams_.sent_count * kDroppingLossPercent;
+  DetectOverflow(now);
   had_loss_ = lost_count > 0;
   lossy_sample_count_ =
       std::clamp(lossy_sample_count_ + (lost_count > 1) - !had_loss_, 0, kMaxLossySampleCount);

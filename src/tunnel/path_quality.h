@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 
 #include "base/time.h"
 
@@ -42,7 +43,8 @@ class PathQuality {
   }
   // Whether the last sample lost so many datagrams that copies would only displace others.
   bool IsCongested() const { return is_congested_; }
-  // Whether over 5% of the last sample's datagrams were missing.
+  // Whether a queue has overflowed: over 5% of the last sample's datagrams were missing, and most
+  // of its echoes took much longer than usual.
   bool IsDropping() const { return is_dropping_; }
   // Whether this sample or the last had a loss, so that a verdict needs more than the idle probes.
   bool NeedsProbes(Time now) const {
@@ -59,6 +61,7 @@ class PathQuality {
   };
 
   Duration GetEchoTimeout(Time now) const;
+  void DetectOverflow(Time now);
   void EndSample(Time now);
 
   Duration health_period_;
@@ -71,6 +74,10 @@ class PathQuality {
   Tally probes_;
   Tally datagrams_;
   uint64_t missing_count_ = 0;
+  int echo_count_ = 0;
+  int queued_echo_count_ = 0;
+  Duration round_trip_sum_{};
+  std::optional<Duration> usual_round_trip_;  // Smoothed over the samples of a healthy path.
   bool had_loss_ = false;
   bool is_congested_ = false;
   bool is_dropping_ = false;

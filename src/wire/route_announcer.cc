@@ -83,6 +83,12 @@ bool RouteAnnouncer::DoHalfOfTheRoutersReport(bool RouterState::*flag) const {
   return count > 0 && 2 * count >= std::ssize(routers_);
 }
 
+bool RouteAnnouncer::IsDropping() const {
+  const auto count = std::ranges::count_if(
+      routers_, [](const Router& router) { return router.state.is_path_dropping; });
+  return 2 * count > std::ssize(routers_);
+}
+
 bool RouteAnnouncer::IsAnyLinkUp() const {
   return std::ranges::any_of(routers_, [](const Router& router) { return router.link->IsUp(); });
 }

@@ -49,7 +49,8 @@ class RouteAnnouncer {
   }
   // Whether at least half of them report this path and another shard's as degraded.
   bool IsCongested() const { return DoHalfOfTheRoutersReport(&RouterState::is_path_congested); }
-  bool IsDropping() const { return DoHalfOfTheRoutersReport(&RouterState::is_path_dropping); }
+  // Whether most routers report drops. With fewer, the fault can be on their own links.
+  bool IsDropping() const;
   bool IsAnyLinkUp() const;
   bool HasReadyRouter() const;
 
