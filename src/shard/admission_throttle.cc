@@ -6,6 +6,8 @@
 namespace shardnat::shard {
 namespace {
 
+// It does not grow with `link_health_period`, or the limit would fall and end too late.
+constexpr Duration kThrottlePeriod = 250ms;
 constexpr Duration kMaxBurstTime = 20ms;  // Above the sleep of an idle worker.
 constexpr double kDecreaseFactor = 0.8;
 constexpr double kGrowthIncrement = 0.02;
@@ -16,11 +18,10 @@ constexpr double kMinPacketRate = 100;
 
 }  // namespace
 
-void AdmissionThrottle::RecordPaths(Time now, Duration period, bool is_dropping,
-                                    bool may_be_saturated) {
+void AdmissionThrottle::RecordPaths(Time now, bool is_dropping, bool may_be_saturated) {
   has_dropped_ |= is_dropping;
   period_start_time_ = std::min(period_start_time_, now);
-  if (now >= period_start_time_ + period) EndPeriod(now, may_be_saturated);
+  if (now >= period_start_time_ + kThrottlePeriod) EndPeriod(now, may_be_saturated);
 }
 
 void AdmissionThrottle::EndPeriod(Time now, bool may_be_saturated) {

@@ -12,9 +12,8 @@ namespace shardnat::shard {
 // grows ever faster until it has no effect. See journal/saturated-network.md.
 class AdmissionThrottle {
  public:
-  // Must be called regularly. A limit starts only if `may_be_saturated`. `period` is that of the
-  // routers' reports: with a shorter one, the limit would overshoot in both directions.
-  void RecordPaths(Time now, Duration period, bool is_dropping, bool may_be_saturated);
+  // Must be called regularly. A limit starts only if `may_be_saturated`.
+  void RecordPaths(Time now, bool is_dropping, bool may_be_saturated);
 
   // How many first packets the worker may process now, up to `max_count`.
   size_t GetAllowedCount(Time now, size_t max_count) const;

@@ -11,7 +11,7 @@ class AdmissionThrottleTest : public testing::Test {
   double GetRateAfter(Duration duration, bool is_dropping, bool may_be_saturated = true) {
     size_t total_count = 0;
     for (const Time end_time = now_ + duration; now_ < end_time; now_ += 1ms) {
-      throttle_.RecordPaths(now_, 250ms, is_dropping, may_be_saturated);
+      throttle_.RecordPaths(now_, is_dropping, may_be_saturated);
       const size_t count = throttle_.GetAllowedCount(now_, 8);
       throttle_.RecordPackets(now_, count);
       if (now_ >= end_time - 250ms) total_count += count;

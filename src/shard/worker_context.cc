@@ -2,7 +2,6 @@
 
 #include "base/mix_bits.h"
 #include "replication/messages.h"
-#include "tunnel/path_quality.h"
 #include "wire/records.h"
 
 namespace shardnat::shard {
@@ -99,9 +98,8 @@ void WorkerContext::AssessPaths() {
   }
   saturation.RecordPaths(now, paths);
   links.SetCongested(saturation.IsCongested(now));
-  data_path.credits().throttle().RecordPaths(
-      now, config.link.health_period / tunnel::PathQuality::kSamplesPerHealthPeriod,
-      announcer.IsDropping(), saturation.IsCongested(now));
+  data_path.credits().throttle().RecordPaths(now, announcer.IsDropping(),
+                                             saturation.IsCongested(now));
 }
 
 replication::TableRoom WorkerContext::GetTableRoom() const {
