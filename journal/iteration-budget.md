@@ -145,3 +145,11 @@ itself then took its router and its peers for silent. The heartbeats judge nobod
 - An owner counts its own delay against its buddy. `IsAckOverdue()` should measure from the flush to the last read of the socket.
 - An offer creates a slice with two tables, of which a learner uses one. Creating and destroying them took 9% of the workers' time after the crash, without page faults.
 - The test takes the excess to end when the offered load, with retransmitted SYNs, falls below half of the capacity. That is about 7 s after the burst.
+
+## With admission during a snapshot
+
+Seven runs on six shared CPUs, at capacities of 3,400 to 5,700 flows/s, moved no healthy slice and broke no flow. None met every bound. Four reported an unprotected slice for 9 to 14 s.
+In the one that was read, every slice had a new buddy after 4 s, and four connects of quiet tenants failed. Before the crash, the first three admitted 55% to 98% of the measured capacity.
+
+Serving a tenant with an empty queue before the busy ones, as RFC 8290 does, was not kept. In four alternating pairs, quiet tenants lost 97 to 201 first packets with it, and 106 to 467 without.
+The causes above remain, and so does the expected failure.

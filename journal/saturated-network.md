@@ -61,7 +61,73 @@ A shard needs the signal to know its own state, and must only not be compared by
 
 **The cost.** Two shards whose paths are 50 to 250 ms late, or lose only data packets, keep their slices. Four times as many pairs of simultaneous failures [lose sessions](buddy-layout.md), each a quarter as many.
 
+## Degradation that follows a move
+
+Slices still moved for as long as the survivors' links were full. Lossy control links lowered a shard's health whatever the routers said, and every delay of a yield ended.
+On 8 separate machines with 80% of the bandwidth that they needed, owners changed 33 times in 20 s, most by a yield that timed out and cost a snapshot.
+
+A lossy path and a saturated one look alike, but only saturation follows the load. The delays for displaced slices, and their monitor, gave way to two rules:
+
+- **A shard that is degraded within 5 s after a slice has moved to its failure domain keeps its slices**, except those that can return to their native shard. That ends if routers have bypassed it for 5 s and it is still degraded.
+  A fault can follow a move by chance, so it also ends after 60 s, and then after ten times the length of the episode.
+- **A congested shard says so on its links, until 5 s after the last evidence.** It gets no yielded slice and no optional role, and acks that are late or cross a brief link failure replace no buddy.
+
+| Considered | Why not |
+|---|---|
+| Ignore control links whenever two shards are degraded | A lossy machine with two shards would keep its slices |
+| Blame a path only if it delivers less than it did while healthy | A loss of 5% is within the noise of the load, and a slow path delivers as much |
+| Blame a path only if it stays lossy while idle | Routers do not bypass two degraded shards, so neither becomes idle |
+| A count of yields in the slice record | Release 0.7.0 would drop it |
+
+## New flows give way
+
+With the slices in place, flows still broke. Most packets of the peak belong to flows that are seconds old, and nothing refused those while the workers had time.
+So a router reports a path on which a queue overflows: 5% of a sample's datagrams are missing, and most echoes take 1.5 times the usual round trip plus 1 ms.
+If most routers report that to a congested worker, it lowers its rate of first packets by a fifth every 250 ms, to an eighth at least. The credits then refuse the busiest tenants.
+
+The simulator, with 4 shards that need about 6.5 MB/s each, 16 s of excess and two seeds. Moves and snapshots are from its second second on. These runs precede the test of the round trip.
+
+| Excess; capacity and queue | Moves before | After | Snapshots before | After | Established packets lost before | After |
+|---|---|---|---|---|---|---|
+| A lost shard; 7 MB/s, 50 ms | 0 | 0 | 64, 73 | 0 | 23% | 22% |
+| The same; 9.3 MB/s, 5 ms | 6, 8 | 0 | 41, 46 | 4, 8 | 3.4%, 5.5% | 3.3% |
+| New flows; 9 MB/s, 5 ms | 0 | 0 | 97, 102 | 0, 1 | 31% | 5% |
+| The same, 200 ms | 14 | 0 | 113, 148 | 11, 28 | 6% | 5% |
+| One slice that saturates any shard; 9 MB/s, 5 ms | 52, 71 | 16, all in the first half | 601, 1,447 | 43, 52 | 6% | **12%, 14%** |
+| None: two of six shards lose 15% | 4 of 8 within 6 s | 8 | 8, 10 | 11 | 2.3% | 0.4% |
+
+Real processes, with one run each. All were invalid, and the first row's ran beside other work. Its `tbf` limited each of 4 shards to 50 Mbit/s, under half of what the new flows needed after a crash.
+
+| Broken flows; lost packets | Before | The two rules | With the throttle | With timely reports |
+|---|---|---|---|---|
+| One machine | 16,458; 1.9M | | 724; 654,000 | 347; 159,000 |
+| 8 shards on separate machines, at 80% | 575; 2.8M | 3,757; 3.2M | 19; 1.7M | 330; 1.5M, with a period of 1 s |
+
+The 347 are audits of the run's last second, in which the excess still lasted. From the second column on, slices also admit flows during a snapshot, which adds to the load.
+The final combination, with the period of 250 ms and the test of the round trip, has not run on separate machines.
+Its one local run had half the load, on six shared CPUs with a generator up to 0.9 s late: 978 broken flows, 172,000 lost packets and 8 extra owner changes. It was not traced.
+
+**What failed.**
+
+- A link that was down for a moment ended the verdict, and a congested shard seemed to have room between two reports. Up to 12 slices still moved, until both lasted.
+- The flag first travelled in the uplink report, which a shard without slices does not refresh. It then never got its slices back.
+- A congested native shard got no failback, so yielded slices stayed on saturated shards for 20 s, and lost packets for 7 s after the excess.
+- A router counted a loss only once the worker had finished the round, and the throttle's own queue delayed that. The limit swung between 800 and 7,000 flows/s.
+- I scaled the period with `link_health_period`. With 1 s the limit fell too late, and refusals ended 13 s after the excess instead of 6.
+- **The first throttle needed no queue, and only half of the routers.** A model tester showed that 7% of random loss made it refuse 89% of new flows, and one lossy router of two up to 60%.
+  I had assumed that such shards yield first, which they cannot if all are lossy. `LossWithoutAQueueRefusesNoFlow` and `SlowAndLossyLinkOfOneRouterRefusesNoFlow` have the cases.
+- `tbf` with a queue of 40 ms slowed the generator down, so those runs showed no overload.
+
+**The cost.** A slice that fits on no shard now loses its packets in one place, and more of them. A shard that becomes lossy within 5 s after a move keeps its slices for 60 s instead of 5,
+if the fault is its uplink's or a second shard is degraded. If established flows alone fill the links, up to 7 of 8 new flows are refused with little gain.
+
+## One detour for all routers
+
+At full size, 23 routers sent a slow machine's traffic through the one router that rated it best, and 76,000 packets were lost there. Like a host, a router now compares only three peers, which a hash selects.
+
 ## What remains
 
+- On separate machines, full links still broke flows and moved slices with every build. There the throttle starts 3.5 s late, because a path is degraded only after three samples of 1 s.
+- Established flows lose about 5% of their packets while the throttle works, because loss is its signal. A policer, a queue under 1 ms and the BGP fabric give no signal.
+- With queues of 200 ms and a tenth of spare capacity, the loss ends only 7 s after a shard's return.
 - Control traffic shares the queue with packets. A priority for it needs the network's cooperation.
-- If the surviving machines cannot carry the load, their control links become lossy, which still lowers their health. The first healthy shard then gets more than its share of roles until it is saturated too.
