@@ -153,3 +153,11 @@ In the one that was read, every slice had a new buddy after 4 s, and four connec
 
 Serving a tenant with an empty queue before the busy ones, as RFC 8290 does, was not kept. In four alternating pairs, quiet tenants lost 97 to 201 first packets with it, and 106 to 467 without.
 The causes above remain, and so does the expected failure.
+
+The slow recovery came partly from [the time that a backlog of first packets gets in a long iteration](bug-added-shard-refuses-flows.md), which a starved worker needs for acks and snapshots. An iteration of over 20 ms now takes one batch again.
+Six clusters ran at once, each on five CPUs of its own:
+
+| | Runs | Every slice is protected after, s | Runs with a failed connect | Runs that met the workload's bounds |
+|---|---|---|---|---|
+| Without that limit | 6 | 6.4 to 15.0, median 12.8 | 2 | 0 |
+| With it | 12 | 2.2 to 12.1, median 5.3 | 0 | 7 |

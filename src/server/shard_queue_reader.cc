@@ -18,6 +18,8 @@ constexpr Duration kAckWaitTime = 200us;
 constexpr int kDrainedTimeDivisor = 2;
 constexpr int kBackloggedTimeDivisor = 8;
 constexpr Duration kMaxFirstPacketTime = 2ms;
+// A starved worker needs its turns for acks and snapshots, so its iterations take one batch.
+constexpr Duration kMaxExtendedIterationTime = 20ms;
 
 // A queue also grows while the process is stopped. With a reading from before that, a packet would
 // pass the checks of its age and of the lease after a pause of any length. So this advances `now`.
@@ -111,8 +113,9 @@ bool ShardQueueReader::ReadFirstPackets(Time& now, InputState queue_state) {
     const Time start_time = os::ReadClock();
     const int divisor =
         queue_state == InputState::kDrained ? kDrainedTimeDivisor : kBackloggedTimeDivisor;
-    const Time end_time = start_time + std::min((start_time - backlog_suspension_time_) / divisor,
-                                                kMaxFirstPacketTime);
+    const Time end_time = std::min({start_time + (start_time - backlog_suspension_time_) / divisor,
+                                    start_time + kMaxFirstPacketTime,
+                                    backlog_suspension_time_ + kMaxExtendedIterationTime});
     do {
       has_more = read_batch();
     } while (core_.HasFirstPackets() && os::ReadClock() < end_time);
