@@ -67,3 +67,16 @@ One run of the whole `peak-dedicated.toml` lost no packet from before the add to
 
 **Tests.** `NewHomeTest.ShortBacklogRefusesNoFlow`, `AdmissionRecoveryTest.BusyWorkersRefuseNoFlowOfThousandsOfCappedTenants`, `SliceTest.BacklogShrinksWhileEachPollFollowsManyNewFlows`,
 and the tests of many tenants in `quota_manager_test.cc`.
+
+## Three whole runs
+
+`peak-dedicated.toml` on a 32-vCPU VM with nothing else running, but 1.2 to 2.2 vCPUs of steal time, so each run was invalid because of late probes. Seed 1 ran on 39d36b9a, and seeds 2 and 3 on cb3976ba's source.
+**No first packet was refused or lost at the add or the drain.** All losses fell into the seconds of the crash and the pause. Release 0.7.0 did not run beside them.
+
+| Seed | Refused, all as `buddy_unreachable` | Longest wait, ms | Lost; stranded packets | Steady p99, ms |
+|---|---|---|---|---|
+| 1 | 2 | 153 | 0; 436 | 3.1 |
+| 2 | 2 | 151 | 0; 354 | 3.4 |
+| 3 | 3 | 175 | 0; 469 | 3.0 |
+
+All failed the bound of 1 ms on the p99. Seeds 1 and 3 also failed those on stranded packets (400) and on unaffected flows' stalls. No flow broke or had a wrong address.
