@@ -52,6 +52,59 @@ The rest of the wait is [quota, credits and the backlog](wait-after-the-buddy.md
 
 On 8 shards on separate machines, with a round trip of about 25 ms, admission resumed 995 ms after a fault that took the owner, in an earlier run. With this change it took 640 ms, and with the changes to quota 535 ms. Each ran once.
 
+## Against release 0.7.0
+
+A development build of 0.8.0 (`bac9bd1b`) alternated with 0.7.0 (`47c36822`) on a 32-vCPU AMD EPYC VM that ran nothing else. Each run was `large-shard.toml` and then `peak-machine-losses.toml`.
+The builds differ in much more than this change, and each ran its own load tool. That of 0.8.0 counts [a repeated SYN that a failure loses](bug-repeated-syns-counted-as-lost.md) as stranded instead of lost, and its TCP senders measure their round trip.
+So the fall in lost packets shows no gain. Bold figures miss their targets; those of cost and memory are for the peak.
+
+| `large-shard.toml` | 0.7.0, run 1 | 2 | 3 | 0.8.0, run 1 | 2 | 3 |
+|---|---|---|---|---|---|---|
+| Valid | Yes | Yes | Yes | Yes | Yes | No: a probe 29.7 ms late |
+| Steal, CPUs | 0.06 | 0.04 | 0.06 | 0.03 | 0.12 | 0.14 |
+| Longest wait of a first packet, ms | **885** | **884** | **886** | 271 | **474** | **373** |
+| Refused packets | **151,890** | **110,001** | **117,853** | 0 | 0 | 0 |
+| Two whole copies after, s | **2.13** | **1.91** | **1.84** | **2.01** | **2.60** | **2.40** |
+| Median stall, of the one loss, ms | 6.48 | 6.29 | 6.25 | **10.02** | **10.04** | 6.31 |
+| Longest stall in; out, ms | 6.3; 6.5 | 6.3; 8.5 | 6.5; 5.9 | 6.6; 10.0 | 7.9; 10.0 | 6.3; 6.3 |
+| Broken flows; lost packets | 0; 0 | 0; 0 | 0; 0 | 0; 0 | 0; 0 | 0; 0 |
+| Stranded packets | 7,399 | 8,060 | 7,658 | 247 | 263 | 280 |
+| First packet's p99, ms | 0.78 | 0.71 | 0.72 | 0.72 | 0.73 | 0.77 |
+| Packets per shard CPU-second | 141k | 148k | 149k | 142k | 151k | 162k |
+| Bytes for each session | 842 | 844 | 842 | 855 | 856 | 740 |
+
+| `peak-machine-losses.toml` | 0.7.0, run 1 | 2 | 3 | 0.8.0, run 1 | 2 | 3 |
+|---|---|---|---|---|---|---|
+| Valid | Yes | Yes | Yes | No: a probe 26.5 ms late | No: 979.9 ms | No: 23.6 ms |
+| Steal, CPUs | 0.03 | 0.44 | 0.02 | 0.11 | 11.5 | 0.14 |
+| Failed bounds | 2 | 4 | 2 | 0 | 14 | 0 |
+| Longest wait of a first packet, ms | **354** | **334** | **322** | 157 | **1,331** | 158 |
+| Refused packets | 0 | 0 | 0 | 0 | 7,169,686 | 0 |
+| Two whole copies after, s | 0.40 | 0.38 | 0.38 | 0.43 | **29.6** | 0.47 |
+| Median stall, ms | 6.1 | 6.4 | 6.2 | 6.3 | **167,994** | 6.3 |
+| Longest stall in; out, ms | 11.9; 11.4 | **95.2; 95.7** | 7.5; 7.6 | 12.3; 12.2 | **167,994; 167,986** | 17.6; 19.0 |
+| Broken flows | 0 | 0 | 0 | 0 | **575,483** | 0 |
+| Lost packets | **17** | **17** | **11** | 0 | **8,191,415** | 0 |
+| Stranded packets | 871 | 1,009 | 874 | 780 | **368,491** | 848 |
+| First packet's p99, ms | **1.36** | **1.53** | **1.23** | 0.82 | **99.4** | 0.84 |
+| Packets per shard CPU-second | **92k** | **92k** | **95k** | **93k** | **89k** | **91k** |
+| Bytes for each session | **1,190** | **1,200** | **1,190** | **1,228** | **1,248** | **1,234** |
+
+**No valid run shows that 0.8.0 meets its targets at peak.** Two invalid ones met those for the wait, the stalls and the p99. That p99 covers only 1 to 2 s, and [had no margin](first-packet-tail.md#what-stands-in-the-way) in longer runs.
+Four of the six runs of 0.8.0 were invalid, and none of 0.7.0. Three of the four had little steal, and why their probes were late was not traced.
+
+**The second run at peak broke flows and lost mappings.** Over both of its workloads the vCPUs waited 2,146 s for the hypervisor, against 3 and 19 s in the other runs of 0.8.0, and 5, 10 and 7 s in those of 0.7.0.
+It was not traced. Release 0.7.0 had no such contention, so these runs do not show whether it would have survived, or whether [the earlier exclusion of a paused buddy](#what-it-costs) contributed.
+
+**`large-shard.toml` refuses nothing now, but misses two targets.** These runs were not profiled, so the obstacles are those of earlier traces.
+
+- **The wait** met 300 ms in one run of three. Detection and the swap take about 100 ms. Then [the routers' copies fill the worker's one queue](wait-after-the-buddy.md#what-remains) for 80 ms, the first grants wait behind them,
+  and the log's initial window stops admission for 20 ms. The worker clears its backlog at about 100,000 flows/s, while 50,000 arrive. The spread from 271 to 474 ms is not explained.
+- **Two copies** took 2.0 to 2.6 s instead of 1, and 0.5 s longer than with 0.7.0 at the median. [One learner needs 0.65 us for each session](bug-slow-snapshots.md#what-stands-in-the-way), where the target allows 0.35, and no function has over 6% of that.
+  The increase was not traced. It also shows at peak, by about 0.06 s.
+
+That workload's one stall was just over 10 ms in two runs. It has no bound on the median, and builds before this change [also had 10.0 ms](#results).
+
 ## What failed
 
 **Postponing the snapshot while first packets queue**, for its first 500 ms. I took the snapshot's share of the owner's CPU for the cause of the remaining refusals. These runs had 13 CPUs beside compilers, and all were invalid.
