@@ -50,7 +50,7 @@ Two parallel tests that started nodes with the default table sizes for no reason
 **Cost.** The seven took 195 s. A stall of the whole machine can still fail these tests.
 
 `test_flows_resume_during_a_one_way_cut` later failed once among the parallel tests, on its check that no slice has moved. Two shards had been silent together for about 170 ms, and lost six slices, before the test's cut had any effect.
-That fits the same cause, which I did not confirm. The test now runs alone too, unchanged.
+That fits the same cause, which I did not confirm. It now runs alone too, unchanged, as does `test_gateway_that_reflects_probes_gets_few_pings`, which has the same check.
 
 ## The audit
 
