@@ -56,6 +56,10 @@ def test_added_addresses_and_a_stopped_drained_shard(start_cluster, start_traffi
     for prefix in ("198.18.128.0/32", "198.18.129.0/32"):
         cluster.run("address", "add", prefix, "--dedicated")
     cluster.run("address", "allocate", "--tenant=1", "--address=198.18.129.0", "--wait")
+    # Earlier flows are referred by their homes, and a home's drain waits until they end.
+    wait_until(lambda: any(shard["counters"]["tenant_homed"]
+                           for shard in cluster.get_status()["shards"]),
+               "the address's group admits the tenant's flows alone")
     start_traffic(cluster).open_flows(6)
     wait_until(lambda: re.search(r"198\.18\.129\.0/32\s+shard-\d\s+shard-\d\s+6\s",
                                  page.get_text("#addresses")), "the sessions are beside the prefix")
