@@ -57,37 +57,6 @@ TEST(OpenCloseIssuesTest, ShardThatMissesADetachEndsItsConnections) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(session_count, 0), "session_count");
 }
 
-// Whether the server of a closed connection gets a segment that its SYN cookie would accept.
-bool IsHandshakeAckRepeated(bool loses_confirmations) {
-  constexpr uint8_t kFinAck = packet::tcp::kFin | packet::tcp::kAck;
-  OwnershipScenario sim;
-  FlowSpec spec = sim.MakeFlowSpec();
-  spec.inside_port = 40'000;
-  RawFlow flow(sim, spec);
-  sim.RunFor(200ms);
-  if (loses_confirmations) sim.network().DropMessages({.from = {kShardA}, .to = {kAllRouters}});
-  for (const auto& [sender, segment] : std::vector<std::pair<Side, packet::PacketSpec>>{
-           {Side::kVm, {.sequence = 1, .ack = 1, .payload = "request"}},
-           {Side::kVm, {.tcp_flags = kFinAck, .sequence = 8, .ack = 1}},
-           {Side::kServer, {.tcp_flags = kFinAck, .sequence = 1, .ack = 9}},
-           {Side::kVm, {.sequence = 9, .ack = 2}}}) {
-    flow.SendPacket(sender, flow.BuildPacket(sender, segment));
-    sim.RunFor(500us);
-  }
-  EXPECT_EQ(sim.traffic().TakeRawPackets().size(), 4);
-  sim.RunFor(500ms);
-  return std::ranges::any_of(CollectRawPackets(sim), [](const RawPacket& received) {
-    const packet::PacketView segment = packet::ParsePacket(received.bytes);
-    return !received.vm && segment.GetTcpSequenceEnd() == 1 && segment.GetTcpAck() == 1;
-  });
-}
-
-TEST(OpenCloseIssuesTest, ReplayOpensNoSecondConnectionAtAServerWithSynCookies) {
-  ASSERT_FALSE(IsHandshakeAckRepeated(/*loses_confirmations=*/false));
-  const bool is_repeated = IsHandshakeAckRepeated(/*loses_confirmations=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_repeated), "is_repeated");
-}
-
 // A drain gives an idle flow another home, and the processes of that slice's replicas then die.
 bool IsFlowTranslatedBesideADeadHome(bool has_sent_since_drain) {
   OwnershipScenario sim;

@@ -5,6 +5,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "base/check.h"
 #include "fabric/copy_reader.h"
+#include "fabric/handshake_copies.h"
 #include "fabric/incoming_paths.h"
 #include "fabric/native_recorder.h"
 
@@ -97,6 +98,7 @@ void PacketPath::QueueCopies(std::span<const NextHopSet::Replay> replays) {
            (entry->second >> header.hop.packet_class % tunnel::kPacketClassCount & 1) != 0;
   });
   ring_overflow_count_ += selection.is_incomplete;
+  RemoveObsoleteHandshakeCopies(selection.copies);
   for (auto& [header, body] : selection.copies) {
     const Time origin_time = Time(Duration(header.send_time_ns)) - microseconds(header.hop.age_us);
     tunnel::HopHeader hop{
