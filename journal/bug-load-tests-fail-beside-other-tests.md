@@ -52,6 +52,29 @@ Two parallel tests that started nodes with the default table sizes for no reason
 `test_flows_resume_during_a_one_way_cut` later failed once among the parallel tests, on its check that no slice has moved. Two shards had been silent together for about 170 ms, and lost six slices, before the test's cut had any effect.
 That fits the same cause, which I did not confirm. It now runs alone too, unchanged, as does `test_gateway_that_reflects_probes_gets_few_pings`, which has the same check.
 
+## Smaller tables for hosts
+
+The parallel tests still failed in about every second run, a different one each time. So a real-time thread on each of five CPUs recorded its delays while clusters started and stopped, and `perf` sampled the kernel meanwhile.
+
+| What did not yield | Longest delay |
+|---|---|
+| A host's flow table, of 128 MiB | 347 ms |
+| A host's copies, 34 MiB | 104 ms |
+| The arrays of shards and routers, up to 13 MiB | 43 ms |
+| The verifier's own allocations | 14 ms |
+| A linker's reads of files, beside the tests | 25 ms |
+
+I had also suspected the freeing of arrays and the removal of namespaces, but saw neither among the delays above 8 ms. The rejection of a smaller `flow_capacity` above was wrong: no test changes that key in a file.
+The fixture now gives a host as many flows as a shard has sessions, and 8 MiB of copies. An idle cluster shared five CPUs with 12 starts of another:
+
+| The other cluster's hosts | Longest delay | The idle cluster's events |
+|---|---|---|
+| As before | 363 ms | 9 takeovers, 16 replaced buddies, 16 links down |
+| With the small tables | 36 ms | None |
+
+`test_fixture_creates_no_array_that_can_cause_a_takeover` bounds the sizes. I rejected a set of CPUs for each pytest worker: three CPUs would let a test's own clients starve its nodes.
+`cluster up` keeps its sizes, because a smaller table would limit a user's VM to fewer flows.
+
 ## The audit
 
 `scripts/audit` had failed 1 of 9 times on the BGP fabric, on a busy machine, and that record was not kept. With CI's arguments on 0.7.0, 10 of 15 runs passed.

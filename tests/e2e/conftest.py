@@ -5,7 +5,7 @@ import resource
 
 import pytest
 
-from harness.cluster import BINARY, SMALL_TABLE_SETTINGS, Cluster
+from harness.cluster import BINARY, Cluster, add_small_tables
 from harness.traffic import Traffic
 
 CLUSTERS = pytest.StashKey[list]()
@@ -48,10 +48,7 @@ def start_cluster(request, tmp_path, cleanup):
         cluster = Cluster(tmp_path / f"cluster-{len(clusters)}", binary)
         clusters.append(cluster)
         cleanup.callback(cluster.stop)
-        table_settings = dict(SMALL_TABLE_SETTINGS)
-        if options.get("fabric") == "bgp":
-            del table_settings["fast_path.copy_ring_bytes"]  # Only routers accept this key.
-        cluster.start(table_settings | (settings or {}), **options)
+        cluster.start(add_small_tables(settings or {}, options.get("fabric", "router")), **options)
         return cluster
 
     return start

@@ -35,7 +35,8 @@ def test_shards_that_start_together_list_the_tenants_once(start_cluster):
     def start_shards():
         for shard in SHARDS:
             cluster.spawn_in(shard, cluster.command[0], "shard", "run", "--config",
-                             cluster.describe_node(shard)["config_file"])
+                             cluster.describe_node(shard)["config_file"],
+                             "--set=fast_path.session_capacity=65536")
         # `status` would add listings of its own.
         wait_until(lambda: all(
             cluster.run_in(shard, "ss", "-Hlnt", "sport = 7399").stdout for shard in SHARDS),

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from harness.cluster import BINARY, SMALL_TABLE_SETTINGS, Cluster, run_command
+from harness.cluster import BINARY, Cluster, add_small_tables, run_command
 from harness.waiting import wait_until
 
 
@@ -160,7 +160,7 @@ def test_faults_and_down_without_root_say_what_they_need(cluster):
 def test_state_directory_may_be_long_and_contain_any_character(tmp_path, cleanup):
     cluster = Cluster(tmp_path / ("it's \"é\" $x \\ #" * 10))
     cleanup.callback(cluster.stop)
-    cluster.start(SMALL_TABLE_SETTINGS, shards=2)
+    cluster.start(add_small_tables({}), shards=2)
     environment = {**os.environ, "SHARDNAT_STATE_DIR": str(cluster.state_directory)}
     assert run_command(BINARY, "status", env=environment).stdout.startswith("Healthy")
 

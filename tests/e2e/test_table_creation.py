@@ -8,6 +8,8 @@ from harness.known_issues import check_promise, known_issue
 
 # At 2 s for each GiB, more takes longer than the 5 ms after which a router avoids a shard.
 MAX_ARRAY_BYTE_COUNT = 2**30 * 5 // 2000
+# Likewise for the 45 ms by which a shard's heartbeat may be late.
+MAX_FIXTURE_ARRAY_BYTE_COUNT = 2**30 * 45 // 2000
 BPF_MAP_TYPE_ARRAY = "2"
 
 
@@ -19,11 +21,18 @@ def list_array_sizes(pid):
                 yield int(fields["value_size"]) * int(fields["max_entries"])
 
 
+def get_largest_array_sizes(cluster):
+    return {node: max(list_array_sizes(cluster.describe_node(node)["pid"]))
+            for node in ("shard-0", "router-0", "host-0")}
+
+
+def test_fixture_creates_no_array_that_can_cause_a_takeover(start_cluster):
+    byte_counts = get_largest_array_sizes(start_cluster(shards=2, routers=1, hosts=1, tenants=1))
+    assert max(byte_counts.values()) <= MAX_FIXTURE_ARRAY_BYTE_COUNT, byte_counts
+
+
 @known_issue("each table is one BPF array, which some kernels zero without preemption")
 def test_node_creates_no_array_that_can_block_a_cpu(start_cluster):
     """Checks the cause. The stall depends on the kernel, and would disturb concurrent tests."""
-    cluster = start_cluster(shards=2, routers=1, hosts=1, tenants=1)
-    byte_counts = {}
-    for node in ("shard-0", "router-0"):
-        byte_counts[node] = max(list_array_sizes(cluster.describe_node(node)["pid"]))
+    byte_counts = get_largest_array_sizes(start_cluster(shards=2, routers=1, hosts=1, tenants=1))
     check_promise(max(byte_counts.values()) <= MAX_ARRAY_BYTE_COUNT, byte_counts)

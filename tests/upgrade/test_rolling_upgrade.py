@@ -15,7 +15,7 @@ import pytest
 from harness import taps
 from harness.api import Api
 from harness.churn import assert_delivery
-from harness.cluster import BINARY, SERVER_ADDRESS, SMALL_TABLE_SETTINGS, Cluster
+from harness.cluster import BINARY, SERVER_ADDRESS, Cluster, add_small_tables
 from harness.tenants import TENANT_1_VMS
 from harness.traffic import Traffic
 from harness.waiting import wait_until
@@ -96,8 +96,7 @@ def test_upgrade_keeps_connections_records_and_usage(tmp_path, fabric, steps, si
     with contextlib.ExitStack() as cleanup:
         cluster = Cluster(tmp_path / "cluster", RELEASED_BINARY)
         cleanup.callback(cluster.stop)
-        cluster.start({key: value for key, value in SMALL_TABLE_SETTINGS.items()
-                       if fabric != "bgp" or "copy_ring" not in key}, fabric=fabric)
+        cluster.start(add_small_tables({}, fabric), fabric=fabric)
         billing = BillingClient(cluster, cleanup, Api(cluster))
         billing.send_datagrams()
         cluster.run("policy", "add", "--default", "deny", "tcp", "--port=25")

@@ -40,6 +40,15 @@ def run_command(*arguments: object, check: bool = True, timeout_s: float = 90.0,
     return result
 
 
+def add_small_tables(settings: Mapping[str, object], fabric: str = "router") -> dict[str, object]:
+    """Completes `settings` for Cluster.start(). A host's table is as large as a shard's."""
+    tables: dict[str, object] = {**SMALL_TABLE_SETTINGS, **settings}
+    if fabric == "bgp":
+        del tables["fast_path.copy_ring_bytes"]  # Only routers accept this key.
+    return {"host:flow_capacity": tables["fast_path.session_capacity"],
+            "host:failover.replay_ring_bytes": 8 << 20, **tables}
+
+
 def is_recovered(status: Json) -> bool:
     """Whether `healthy` is true, or would be if a lost slice's ports were free."""
     kinds = {row["kind"] for row in status["problems"]
