@@ -1,5 +1,7 @@
 #include "shard/data_path.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "fastpath/shard_writer.h"
 #include "fastpath/table_reader.h"
@@ -110,6 +112,16 @@ void DataPath::PrefetchDatagrams(std::span<const Bytes> datagrams) const {
 
 bool DataPath::ReadFirstPackets(Time now, InputState input_state, FirstPacketReader read) {
   now_ = now;
+  if (ProcessFirstPacketBatch(input_state, read)) return true;
+  // Now that a flow has a session, its datagrams take the other queue, which the next iteration
+  // reads first. They must not overtake those that have missed the session during the batch.
+  const bool has_datagram = std::ranges::any_of(first_packets_, [](const SliceInput& input) {
+    return input.bytes[packet::ipv4::kProtocolOffset] != ToNumber(packet::Protocol::kTcp);
+  });
+  return has_datagram && ProcessFirstPacketBatch(input_state, read);
+}
+
+bool DataPath::ProcessFirstPacketBatch(InputState input_state, FirstPacketReader read) {
   const size_t max_count = credits_.GetReadLimit();
   has_unread_first_packets_ = max_count == 0 || read(max_count) == max_count;
   const std::span<const CreditIssuer::Packet* const> batch = credits_.TakeBatch(now_, input_state);

@@ -102,6 +102,8 @@ class DataPath {
  private:
   void HandleVmChange(VmId vm);
   void RunMaintenance(Time now);
+  // Returns whether more packets remain.
+  bool ProcessFirstPacketBatch(InputState input_state, FirstPacketReader read);
 
   const ShardConfig& config_;
   const int worker_index_;

@@ -44,6 +44,21 @@ class DataPathTest : public testing::Test {
   TestFlow other_flow_{1, Protocol::kUdp};
 };
 
+// The second datagram misses the session that the first is opening. Later ones find it, and take
+// the queue that the next iteration reads first.
+TEST_F(DataPathTest, DatagramThatMissesItsNewSessionIsProcessedInTheSameIteration) {
+  auto& credits = worker_.path.tables().GetEntry<fastpath::AdmissionEntry>(0)->credits;
+  worker_.WriteVmRecord(flow_);
+  int unread_count = 2;
+  worker_.path.ReadFirstPackets(worker_.now, InputState::kDrained, [&](size_t /*max_count*/) {
+    if (unread_count == 0 || !credits.TryTakeCredit(flow_.attachment.tenant)) return 0;
+    --unread_count;
+    worker_.path.HandleFirstPacket(worker_.now, worker_.now, BuildOutbound(flow_));
+    return 1;
+  });
+  EXPECT_EQ(worker_.slice_inputs.size(), 2);
+}
+
 // The echo may leave before the translated packet, which a crash of the process would then lose.
 TEST_F(DataPathTest, EchoLeavesAPacketThatTheWorkerTranslatesToItsProgress) {
   constexpr tunnel::PathIndex kPath = tunnel::GetRouterPath(RouterId{1});
