@@ -73,6 +73,9 @@ void SegmentSender::RecordArrival(Time now, const Ack& ack, const Entry& entry) 
   delivered_chunk_count_ += entry.chunk_count;
   if (entry.transmission == ack.highest_transmission) {
     sampled_transmission_ = {entry.last_send_time, entry.delivered_chunk_count};
+    // On a path that reorders, no segment of the first round may be acked in order.
+    const Duration sample = now - entry.last_send_time;
+    min_round_trip_time_ = std::min(sample, min_round_trip_time_.value_or(sample));
   }
   // An earlier ack is that of a previous transmission, which was only late.
   if (entry.is_retransmitted && now - entry.last_send_time >= GetMinRoundTripTime()) {
@@ -96,7 +99,6 @@ void SegmentSender::RemoveAckedEntry(Time now) {
   last_ack_delay_ = now - entry.first_send_time;
   if (!entry.is_deferrable && !entry.is_retransmitted && !entry.is_buffered) {
     const Duration sample = now - entry.first_send_time;
-    min_round_trip_time_ = std::min(sample, min_round_trip_time_.value_or(sample));
     round_trip_time_ += (sample - round_trip_time_) / kRoundTripSmoothingDivisor;
     timer_.Restart(now, kRoundTripsPerTimeout * std::max(round_trip_time_, sample));
   } else {
