@@ -1,5 +1,7 @@
 # Admission during a snapshot
 
+The partial buddy was on by default in these runs. It is now off, because [it lost slices that 0.7.0 kept](bug-paused-replica-loses-a-slice.md).
+
 ## Problem
 
 A load run found it: after a failure, a slice admitted nothing until its new buddy had the whole table. `large-shard.toml` refused 302,000 first packets, and at full size admission stopped for up to 2.9 s.

@@ -10,6 +10,22 @@ namespace {
 
 constexpr SliceId kSlice = OwnershipScenario::kSlice;
 
+bool IsFlowAdmittedAfterTheOwnersCrash(Duration chunk_interval) {
+  Options options;
+  UseSlowSnapshots(options, chunk_interval);
+  OwnershipScenario sim(options);
+  sim.ConnectFlows(150);
+  sim.cluster().CrashNode(kShardA);
+  sim.RunFor(200ms);
+  return sim.ConnectFlow(sim.MakeFlowSpec(), 1s).is_established;
+}
+
+TEST(OpenFaultIssuesTest, FlowIsAdmittedDuringASlowSnapshot) {
+  ASSERT_TRUE(IsFlowAdmittedAfterTheOwnersCrash(/*chunk_interval=*/1ms));
+  const bool is_admitted = IsFlowAdmittedAfterTheOwnersCrash(/*chunk_interval=*/20ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_admitted), "is_admitted");
+}
+
 // The buddy keeps its whole table while it stages the snapshot, so its acks cannot count.
 bool IsFlowAdmittedAfterTheOwnersRestart(Duration chunk_interval) {
   Options options;

@@ -13,6 +13,7 @@ constexpr int kOldFlowCount = 150;
 Options MakeSlowSnapshotOptions(Duration chunk_interval, int shard_count) {
   Options options{.shard_count = shard_count};
   UseSlowSnapshots(options, chunk_interval);
+  options.shard.replication.admit_during_snapshot = true;
   return options;
 }
 

@@ -1,6 +1,4 @@
-// Admission while a slice's new buddy receives its snapshot.
-
-#include <gtest/gtest-spi.h>
+// Settings::admit_during_snapshot: admission while a slice's new buddy receives its snapshot.
 
 #include "sim/scenarios/ownership_scenario.h"
 
@@ -13,11 +11,14 @@ constexpr SliceId kSlice = OwnershipScenario::kSlice;
 Options MakeOptions() {
   Options options;
   UseSlowSnapshots(options, /*chunk_interval=*/10ms);
+  options.shard.replication.admit_during_snapshot = true;
   return options;
 }
 
 TEST(PartialBuddyTest, FlowIsAdmittedDuringASlowSnapshot) {
-  OwnershipScenario sim;
+  Options options;
+  options.shard.replication.admit_during_snapshot = true;
+  OwnershipScenario sim(options);
   sim.ConnectFlows(30'000);
   const auto is_large = [](const Message& message) { return message.datagram.size() > 1000; };
   sim.network().LimitRate(
@@ -89,20 +90,6 @@ TEST(PartialBuddyTest, PausedBuddyKeepsItsRoleOnlyWithoutAdmissionDuringASnapsho
     sim.AuditAllFlows();
     EXPECT_EQ(sim.counters()["double_losses"], 0);
   }
-}
-
-// A known issue. The test above is its control.
-TEST(PartialBuddyTest, SliceOutlivesItsOwnerSoonAfterAPauseOfItsBuddy) {
-  OwnershipScenario sim(MakeOptions());
-  sim.ConnectFlows(150);
-  sim.cluster().PauseNode(kShardB);
-  sim.RunFor(200ms);
-  sim.cluster().ResumeNode(kShardB);
-  sim.RunFor(100ms);
-  sim.cluster().CrashNode(kShardA);
-  sim.RunFor(3s);
-  const bool is_taken_over = sim.GetOwner(kSlice) != kShardA;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_taken_over), "is_taken_over");
 }
 
 TEST(PartialBuddyTest, SlowBuddyThatHasALinkIsReplacedOnlyByAWholeOne) {

@@ -87,7 +87,10 @@ SeedPlan DrawSeedPlan(uint64_t seed) {
   plan.changes_addresses = kind % 2 == 1;
   if (kind >= 4) DrawLongLease(random, plan);
   plan.changes_policy = kind >= 6;
-  if (seed >= kFirstSlowSnapshotSeed) DrawSlowSnapshots(random, plan);
+  if (seed >= kFirstSlowSnapshotSeed) {
+    DrawSlowSnapshots(random, plan);
+    plan.options.shard.replication.admit_during_snapshot = seed % 5 >= 2;
+  }
   return plan;
 }
 

@@ -16,8 +16,8 @@ namespace shardnat::replication {
 // accepts an impaired successor after 1 s. If both replicas are unusable, the owner looks for a
 // third shard.
 //
-// A buddy that cannot be reached is replaced before the end of the learner's snapshot, so that
-// admission resumes. Every other change then waits until that partial buddy is whole.
+// With Settings::admit_during_snapshot, a buddy that cannot be reached is replaced before the end
+// of the learner's snapshot. Every other change then waits until that partial buddy is whole.
 class Reconfigurer {
  public:
   Reconfigurer(Context& context, RecordClient& records, OwnerLog& log, PeerHistory& history);

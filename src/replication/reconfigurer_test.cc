@@ -333,7 +333,6 @@ TEST_F(HandoffTest, RemovedSliceLeavesNoReplica) {
 using SlowSnapshotTest = ReplicaFixture<3>;
 
 TEST_F(SlowSnapshotTest, LearnerKeepsItsSnapshotWhileTheOwnerRewritesTheRecord) {
-  GetFaults(kShardC).cannot_be_partial = true;  // A recorded buddy would end the rewrites.
   InsertKeys(kShardA, 60'000);
   RunFor(1s);
   SetMessageFilter([](int, int, const Message&) { return std::vector<Duration>{30ms}; });
@@ -344,7 +343,23 @@ TEST_F(SlowSnapshotTest, LearnerKeepsItsSnapshotWhileTheOwnerRewritesTheRecord) 
   EXPECT_EQ(GetContext(kShardB).counters.Get(Counter::kSnapshotStarted), 1);
 }
 
-TEST_F(SlowSnapshotTest, CommitsResumeTwoRoundTripsAfterATakeover) {
+class AdmissionDuringSnapshotTest : public ReplicaFixture<3> {
+ protected:
+  AdmissionDuringSnapshotTest()
+      : ReplicaFixture({.lease = kSettings.lease, .admit_during_snapshot = true}) {}
+};
+
+TEST_F(AdmissionDuringSnapshotTest, LearnerOfAnEarlierReleaseIsRecordedOnlyOnceWhole) {
+  GetFaults(kShardC).cannot_be_partial = true;
+  InsertKeys(kShardA, 60'000);
+  RunFor(1s);
+  SetMessageFilter([](int, int, const Message&) { return std::vector<Duration>{30ms}; });
+  CrashShard(kShardA);
+  ASSERT_TRUE(RunUntil(20s, [&] { return GetStoredRecord().buddy->shard == ShardId{kShardC}; }));
+  EXPECT_FALSE(GetStoredRecord().is_buddy_partial);
+}
+
+TEST_F(AdmissionDuringSnapshotTest, CommitsResumeTwoRoundTripsAfterATakeover) {
   constexpr Duration kRoundTripTime = 2 * (30ms + kStep);
   InsertKeys(kShardA, 60'000);
   RunFor(1s);

@@ -29,11 +29,11 @@ struct Settings {
   // See journal/buddy-layout.md.
   bool spread_buddies = true;
   // Replaces an unreachable buddy before the end of the learner's snapshot, so that admission
-  // resumes in a time that does not grow with the table. But a buddy that was only paused has then
-  // lost its role, and the owner has the only whole copy until that end. Disable it if machines
-  // often pause, and a second failure matters more than refused flows.
-  // See journal/admission-during-a-snapshot.md.
-  bool admit_during_snapshot = true;
+  // resumes in a time that does not grow with the table. It is off because a buddy that was only
+  // paused has then lost its role, and the loss of the owner before that end loses the slice.
+  // Enable it if tables are large, machines do not pause, and no router runs release 0.7.0.
+  // See journal/bug-paused-replica-loses-a-slice.md.
+  bool admit_during_snapshot = false;
 
   // An idle log sends an empty segment this often. Its ack renews the lease.
   Duration keepalive_interval = 50ms;

@@ -8,7 +8,8 @@ from harness.partial_buddy import LargeSlice, limit_control_rate, remove_control
 
 SESSION_COUNT = 55_000
 # The snapshot's window fills the link's queue, behind which the heartbeats wait.
-SETTINGS = {"fast_path.session_capacity": 262_144, "failover.shard_heartbeat_interval": "100ms"}
+SETTINGS = {"fast_path.session_capacity": 262_144, "failover.shard_heartbeat_interval": "100ms",
+            "failover.admit_during_snapshot": "true"}
 
 
 @pytest.mark.parametrize("fabric", ["router", "bgp"])

@@ -18,7 +18,8 @@ class ReplicaFixture : public ::testing::Test, public ReplicaCluster {
  protected:
   static constexpr Settings kSettings{.lease = 10s};
 
-  ReplicaFixture() : ReplicaCluster(kShardCount, kSettings) {}
+  explicit ReplicaFixture(const Settings& settings = kSettings)
+      : ReplicaCluster(kShardCount, settings) {}
 
   void SetUp() override {
     ASSERT_TRUE(RunUntilProtected(kShardA, kShardB));
