@@ -54,11 +54,10 @@ An API instance of 0.7.0 ignores the ledger. A lagging client that reads a late 
 | Late counts were in the sums of two adjacent periods, and one sum then fell | A query put them into the present minute, and the seal into its last | Both use the first unsealed minute, which does not depend on the time | `LateFileTest.QueryAndSeal*` |
 | A damaged late file stopped the cursor for good, at an intact minute | Its move made the target depend on it | A damaged copy whose counts would move is ignored until it is restored. `status` reports it | `LateFileTest.DamagedFile*` |
 | With a shard down, its partner's full disk blocked each seal, and any full disk delayed one by 5 s | Only a holder could pin, on its own disk first. Readers took ENOSPC for busy disk readers | A holder that cannot write pins on another shard. The ledger needs etcd and one shard, and still goes to all. ENOSPC is not retried | `test_minute_is_sealed_although_the_only_holder*` |
-| After all clocks were 30 days ahead for 12 s, sums gave 0 without an error | The future was sealed, so all new counts were late | Partly: such a query fails until the clocks reach the seal's end. The counts still appear only there | `LateFileTest.CountsKeepTheirMinute*` |
-| With a shard down, a restart of its partner blocks each seal, as it blocked reads in 0.7.0 | The partner cannot tell that its disk is complete | None | `test_minute_is_sealed_after_a_restart*` |
 
-Rejected: a sum up to now that seals first, which leaves the disagreement for 2 s of each minute. Unsealing the future, which could change returned minutes.
-Sealing without a complete holder, because a month's sum could then lack a shard's counts without an error. A move also still needs its base, so a late version of a lost file fails its target too.
+Three more have their own files: [a step of all clocks](bug-clock-step-seals-the-future.md), [full disks](bug-full-disks-stop-billing.md) and [a restart beside a silent shard](bug-restart-beside-silent-shard-stops-billing.md).
+
+Rejected: a sum up to now that seals first, which leaves the disagreement for 2 s of each minute. A move also still needs its base, so a late version of a lost file fails its target too.
 
 ## Cost
 

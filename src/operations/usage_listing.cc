@@ -49,7 +49,7 @@ usage::Minute UsageListing::GetPresentMinute() const {
 }
 
 usage::Minute UsageListing::GetSealableEnd() const {
-  return std::min(open_minute, GetLastEndedMinute());
+  return std::min({open_minute, GetLastEndedMinute(), FindCommonStepMinute(inventories)});
 }
 
 usage::Minute GetLastEndedMinute() {

@@ -22,7 +22,7 @@ struct UsageListing {
 
   // By this machine's clock, unless that is behind those of all shards.
   usage::Minute GetPresentMinute() const;
-  // Before this minute, no shard that has answered adds counts.
+  // Before this minute, no shard that has answered adds counts, even if its clock is corrected.
   usage::Minute GetSealableEnd() const;
 };
 

@@ -40,6 +40,11 @@ absl::Status CheckIsSealable(const store::ClusterState& state, const UsageListin
           fmt::format("{} has yet to copy its counts, or its clock is behind", ToString(shard)));
     }
   }
+  if (FindCommonStepMinute(listing.inventories) < min_end) {
+    reasons.emplace_back(
+        "the clocks of most shards have stepped forward; correct them or, if they are right, wait "
+        "for the size of the step, at most one day, or restart the shards one by one");
+  }
   if (reasons.empty()) return absl::OkStatus();
   return MakeError(absl::StatusCode::kUnavailable, "{}", fmt::join(reasons, "; "));
 }

@@ -97,6 +97,17 @@ absl::Status WriteFileAtomically(const std::filesystem::path& path, std::string_
   return status;
 }
 
+absl::Status LinkFileAtomically(const std::filesystem::path& existing_path,
+                                const std::filesystem::path& path) {
+  const std::string temporary_path = path.native() + ".link";
+  RETURN_IF_ERROR(CheckSystemCall(link(existing_path.c_str(), temporary_path.c_str()),
+                                  "cannot create {}", path.native()));
+  const absl::Status status = CheckSystemCall(rename(temporary_path.c_str(), path.c_str()),
+                                              "cannot write {}", path.native());
+  unlink(temporary_path.c_str());  // rename() keeps it if both names were of one file.
+  return status.ok() ? SyncParentDirectory(path) : status;
+}
+
 absl::Status CreateDirectories(const std::filesystem::path& path) {
   std::error_code error;
   std::filesystem::create_directories(path, error);

@@ -35,6 +35,11 @@ absl::Status WriteAll(const FileDescriptor& file, std::string_view content, std:
 absl::Status WriteFileAtomically(const std::filesystem::path& path, std::string_view content,
                                  mode_t mode = kPublicFileMode);
 
+// Creates or replaces `path` as a hard link to `existing_path`, which needs no free block for the
+// content. It survives a power loss. Calls for one `path` must not overlap.
+absl::Status LinkFileAtomically(const std::filesystem::path& existing_path,
+                                const std::filesystem::path& path);
+
 // Creates `path` and its parents unless they exist.
 absl::Status CreateDirectories(const std::filesystem::path& path);
 

@@ -57,10 +57,16 @@ absl::Status FileStore::AddSavedFile(const FileName& name, const FileContent& co
   if (!Lacks(name)) return absl::OkStatus();
   ASSIGN_OR_RETURN(const FileReader reader, FileReader::Open(content));
   RETURN_IF_ERROR(reader.VerifyChecksums());
+  return CreateFile(name, [&](const std::filesystem::path& path) {
+    return os::WriteFileAtomically(path, *content, os::kPrivateFileMode);
+  });
+}
+
+absl::Status FileStore::CreateFile(
+    const FileName& name, absl::FunctionRef<absl::Status(const std::filesystem::path&)> create) {
   const std::lock_guard save_lock(save_mutex_);
   if (!Lacks(name)) return absl::OkStatus();
-  RETURN_IF_ERROR(
-      os::WriteFileAtomically(directory_ / ToString(name), *content, os::kPrivateFileMode));
+  RETURN_IF_ERROR(create(directory_ / ToString(name)));
   if (const std::lock_guard lock(mutex_); IsNeeded(name)) {
     InsertEntry(name, nullptr);
   } else {
@@ -74,7 +80,13 @@ absl::Status FileStore::PinFile(const FileName& name) {
   if (!Lacks(ToPinnedName(name))) return absl::OkStatus();
   ASSIGN_OR_RETURN(const auto file, ReadFile(name.id));
   if (file.first != name) return MakeReplacementError();
-  return AddSavedFile(ToPinnedName(name), file.second);
+  return CreateFile(ToPinnedName(name), [&](const std::filesystem::path& path) {
+    const absl::Status status = os::LinkFileAtomically(directory_ / ToString(name), path);
+    // The version is unsaved, or has just been replaced.
+    return absl::IsNotFound(status)
+               ? os::WriteFileAtomically(path, *file.second, os::kPrivateFileMode)
+               : status;
+  });
 }
 
 void FileStore::InsertEntry(const FileName& name, FileContent unsaved_content) {

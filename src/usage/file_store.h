@@ -85,6 +85,9 @@ class FileStore {
   // These two need `save_mutex_`.
   absl::Status WriteUnsavedFiles();
   absl::Status DeleteObsoleteFiles();
+  // Adds `name` unless the store has it. `create` puts the file at the given path.
+  absl::Status CreateFile(const FileName& name,
+                          absl::FunctionRef<absl::Status(const std::filesystem::path&)> create);
   // Calls `read` with the latest version, again if that is replaced meanwhile.
   absl::Status AccessFile(
       const FileId& id,

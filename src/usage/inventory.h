@@ -19,10 +19,12 @@ struct Inventory {
   Minute open_minute = 0;
   Minute first_retained_minute = 0;
   Minute next_file_start = UINT32_MAX;  // The first minute after the period that a file covers.
-  // A shard of 0.7.0 reports none of these three.
+  // A shard of 0.7.0 reports none of the following.
   std::optional<Incarnation> incarnation;  // Of the files that the shard writes now.
   uint64_t ledger_sequence = 0;
   Minute retention_length = 0;
+  std::optional<Minute> step_minute;  // See StepDetector.
+  bool has_caught_up = false;  // Some process has fetched all required files to the present disk.
 
   bool SupportsLedger() const { return incarnation.has_value(); }
 };
@@ -46,6 +48,8 @@ std::vector<ShardId> ListSilentMembers(const store::ClusterState& state,
 // The shards of which more than the last seconds may be on silent members only.
 std::vector<ShardId> ListUncoveredSources(const store::ClusterState& state,
                                           const Inventories& inventories);
+// The minute in which the clocks of most shards have stepped forward, or else UINT32_MAX.
+Minute FindCommonStepMinute(const Inventories& inventories);
 
 // Returns other members that together hold every count that `shard` holds or, if it has not
 // answered, must hold. Fails with kUnavailable if some count may be on `shard` alone. The inventory

@@ -17,9 +17,20 @@ absl::Status LedgerCopy::Store(std::string text) {
   ASSIGN_OR_RETURN(const Ledger ledger, DecodeLedger(text));
   const std::lock_guard disk_lock(disk_mutex_);
   if (ledger.sequence <= GetSequence()) return absl::OkStatus();
-  RETURN_IF_ERROR(os::WriteFileAtomically(path_, text, os::kPrivateFileMode));
   SetText(ledger.sequence, std::move(text));
+  WriteText().IgnoreError();  // The next Save() reports it.
   return absl::OkStatus();
+}
+
+absl::Status LedgerCopy::Save() {
+  const std::lock_guard disk_lock(disk_mutex_);
+  return is_saved_ ? absl::OkStatus() : WriteText();
+}
+
+absl::Status LedgerCopy::WriteText() {
+  absl::Status status = os::WriteFileAtomically(path_, GetText(), os::kPrivateFileMode);
+  is_saved_ = status.ok();
+  return status;
 }
 
 void LedgerCopy::SetText(uint64_t sequence, std::string text) {

@@ -16,17 +16,21 @@ class LedgerCopy {
 
   // A missing or damaged file counts as no ledger, which a pull then fetches.
   void Load();
-  // Saves the result of EncodeLedger(), unless the copy has at least its sequence number.
+  // Adopts the result of EncodeLedger(), unless the copy has at least its sequence number. If the
+  // write fails, the copy stays in memory until Save() succeeds.
   absl::Status Store(std::string text);
+  absl::Status Save();
 
   uint64_t GetSequence() const;
   std::string GetText() const;
 
  private:
   void SetText(uint64_t sequence, std::string text);
+  absl::Status WriteText();  // Needs `disk_mutex_`.
 
   const std::filesystem::path path_;
-  std::mutex disk_mutex_;  // Serializes Load() and Store().
+  std::mutex disk_mutex_;  // Serializes Load(), Store() and Save().
+  bool is_saved_ = true;   // Guarded by disk_mutex_.
   mutable std::mutex mutex_;
   uint64_t sequence_ = 0;  // Guarded by mutex_.
   std::string text_;       // Guarded by mutex_.

@@ -4,6 +4,7 @@
 
 #include "base/status.h"
 #include "os/clock.h"
+#include "os/file.h"
 #include "usage/holders.h"
 
 namespace shardnat::usage {
@@ -15,6 +16,8 @@ constexpr Duration kMergeInterval = 10s;
 constexpr Duration kVerificationInterval = 2s;
 // Per verification. 170 GB take a day.
 constexpr uint64_t kScrubSize = 4 << 20;
+// See Inventory::has_caught_up.
+constexpr std::string_view kCaughtUpFileName = "caught-up";
 
 WallTime ReadWallClock() { return std::chrono::system_clock::now(); }
 
@@ -47,6 +50,7 @@ UsageService::UsageService(Options options, EventSink& events)
       files_(options_.settings.directory),
       ledger_(options_.settings.directory),
       recorder_(options_.shard, options_.incarnation, ReadWallClock(), files_),
+      step_detector_(ReadWallClock(), os::ReadClock()),
       open_minute_(recorder_.GetOpenMinute()),
       channel_(std::in_place, options_.cluster_keys),
       replicator_(options_.shard, options_.incarnation, files_, ledger_, *channel_,
@@ -101,7 +105,9 @@ UsageService::~UsageService() {
 void UsageService::CollectCounts() {
   const std::lock_guard lock(recorder_mutex_);
   const auto counts = options_.collect_counts();
-  recorder_.AddCounts(ReadWallClock(), counts);
+  const WallTime wall_time = ReadWallClock();
+  step_detector_.AddReading(wall_time, os::ReadClock());
+  recorder_.AddCounts(wall_time, counts);
   open_minute_ = recorder_.GetOpenMinute();
 }
 
@@ -132,6 +138,7 @@ absl::Status UsageService::LoadFiles() {
   if (is_loaded_) return absl::OkStatus();
   RETURN_IF_ERROR(files_.Load());
   ledger_.Load();
+  if (os::ReadFile(options_.settings.directory / kCaughtUpFileName).ok()) has_caught_up_ = true;
   is_loaded_ = true;
   return absl::OkStatus();
 }
@@ -139,7 +146,24 @@ absl::Status UsageService::LoadFiles() {
 absl::Status UsageService::MaintainFiles() {
   RETURN_IF_ERROR(LoadFiles());
   files_.ExpireFiles(GetFirstRetainedMinute(), options_.settings.retention_days);
-  return files_.Save();
+  RETURN_IF_ERROR(files_.Save());
+  RETURN_IF_ERROR(ledger_.Save());
+  return RecordCatchUp();
+}
+
+absl::Status UsageService::RecordCatchUp() {
+  // A shard that knows of no member has compared nothing.
+  if (has_caught_up_ || replicator_.GetSynchronizedSources().empty() || IsCatchingUp()) {
+    return absl::OkStatus();
+  }
+  RETURN_IF_ERROR(os::WriteFileAtomically(options_.settings.directory / kCaughtUpFileName, "",
+                                          os::kPrivateFileMode));
+  has_caught_up_ = true;
+  return absl::OkStatus();
+}
+
+bool UsageService::IsCatchingUp() {
+  return !is_verified_ || replicator_.IsCatchingUp(os::ReadClock());
 }
 
 void UsageService::VerifyFiles(const std::stop_token& stop_token) {
@@ -202,7 +226,7 @@ void UsageService::UpdateStatus(absl::Status& previous, const absl::Status& stat
 
 ServiceStatus UsageService::GetStatus() {
   // In this order, damage that a verification finds cannot go unreported.
-  const bool is_catching_up = !is_verified_ || replicator_.IsCatchingUp(os::ReadClock());
+  const bool is_catching_up = IsCatchingUp();
   const std::vector<StoredFile> files = files_.ListFiles();
   const std::lock_guard lock(status_mutex_);
   // One failed push is normal when a shard crashes.
@@ -218,11 +242,13 @@ absl::StatusOr<Inventory> UsageService::GetInventory(Period period) {
   Inventory inventory = {.synchronized_sources = replicator_.GetSynchronizedSources(),
                          .first_retained_minute = GetFirstRetainedMinute(),
                          .ledger_sequence = ledger_.GetSequence(),
-                         .retention_length = options_.settings.retention_days * kMinutesPerDay};
+                         .retention_length = options_.settings.retention_days * kMinutesPerDay,
+                         .has_caught_up = has_caught_up_};
   {
     const std::lock_guard lock(recorder_mutex_);
     inventory.open_minute = recorder_.GetFirstUncopiedMinute();
     inventory.incarnation = recorder_.GetIncarnation();
+    inventory.step_minute = step_detector_.GetStepMinute();
   }
   for (const StoredFile& file : files_.ListFiles({period.start, UINT32_MAX})) {
     const Period file_period = file.name.id.GetPeriod();
@@ -267,7 +293,7 @@ absl::Status UsageService::PinFile(const FileName& name, bool needs_copy) {
 
 absl::Status UsageService::StoreLedger(std::string text) {
   RETURN_IF_ERROR(CheckIsLoaded());
-  return ConvertWriteError(ledger_.Store(std::move(text)));
+  return ledger_.Store(std::move(text));
 }
 
 }  // namespace shardnat::usage

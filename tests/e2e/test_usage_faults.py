@@ -1,14 +1,16 @@
 """No fault changes a minute that a reader has seen, or loses a count."""
 
 import json
+import os
 import shutil
 import socket
+import struct
 import time
 from pathlib import Path
 
 from harness.api import Api
+from harness.cluster import run_command
 from harness.etcd import EtcdClient
-from harness.known_issues import check_promise, known_issue
 from harness.usage_files import get_usage_directory, write_usage_file
 from harness.waiting import wait_until
 
@@ -187,7 +189,64 @@ def test_minute_is_sealed_although_the_only_holder_of_its_file_cannot_write(star
                for shard in SHARDS)
 
 
-@known_issue("a restarted shard cannot confirm that it has all files of a silent one")
+def test_minute_is_sealed_although_all_disks_are_full(start_cluster, tmp_path, cleanup):
+    disk = tmp_path / "disk"
+    disk.mkdir()
+    run_command("mount", "--types=tmpfs", "--options=size=1m", "tmpfs", disk)
+    cleanup.callback(run_command, "umount", "--lazy", disk)
+    minute = get_current_minute() - 10
+    (disk / "shard-0").mkdir()
+    write_usage_file(disk / "shard-0", "shard-0", minute, 1, 5)  # The seal must pin it.
+    cluster = start_cluster(shards=3, hosts=1, tenants=1,
+                            settings={f"{shard}:usage.directory": disk / shard for shard in SHARDS})
+    wait_for_status_check(cluster)
+    run_command("dd", "if=/dev/zero", f"of={disk / 'filler'}", check=False)
+    assert count_packets(cluster, "--to", (minute + 5) * 60) == 5
+    records = Api(cluster).list_items("usage", key="records")
+    assert [record["outbound_packets"] for record in records] == [5]
+    assert not list(disk.glob("*/ledger"))
+    (disk / "filler").unlink()
+    wait_until(lambda: len(list(disk.glob("*/ledger"))) == len(SHARDS), "each ledger is saved")
+
+
+def test_forward_step_of_all_clocks_seals_no_future_minute(start_cluster, tmp_path, monkeypatch):
+    step_s = 30 * 86400
+    library, offset_path = tmp_path / "clock_offset.so", tmp_path / "offset"
+    run_command("cc", "-shared", "-fPIC", Path(__file__).parent / "harness/clock_offset.c", "-o",
+                library)
+    offset_path.write_bytes(bytes(8))
+
+    def set_clock_offset(offset_s):
+        with offset_path.open("r+b") as file:
+            os.pwrite(file.fileno(), struct.pack("q", offset_s), 0)
+
+    monkeypatch.setenv("CLOCK_OFFSET_PATH", str(offset_path))
+    monkeypatch.setenv("LD_PRELOAD", str(library))
+    cluster = start_cluster(shards=3, hosts=1, tenants=1)
+    api = Api(cluster)
+    client = cluster.create_socket("vm-1-0", socket.SOCK_DGRAM)
+    server = cluster.create_socket("internet", socket.SOCK_DGRAM)
+    server.bind(("", 7000))
+
+    def send_packet():
+        client.sendto(b"x", ("203.0.113.10", 7000))
+        server.recv(1)
+
+    start_s = get_current_minute() * 60
+    set_clock_offset(step_s)
+    send_packet()
+    assert count_packets(cluster) == 1
+    result = cluster.run("tenant", "usage", 1, "--to", start_s + step_s - 60, check=False)
+    status, page = api.send_request("GET", f"/v1/usage?from={start_s}")
+    assert status == 200 and int(page["resume_cursor"].split(".")[1]) <= get_current_minute()
+    assert result.returncode == 1 and "stepped forward" in result.stderr
+    set_clock_offset(0)
+    send_packet()
+    period = ("--from", start_s, "--to", start_s + 3600)
+    # The shards notice the correction at their next collection.
+    wait_until(lambda: count_packets(cluster, *period) == 2, "both packets are in the next hour")
+
+
 def test_minute_is_sealed_after_a_restart_beside_a_silent_shard(start_cluster):
     cluster = start_cluster(shards=3)
     minute = get_current_minute() - 10
@@ -195,10 +254,7 @@ def test_minute_is_sealed_after_a_restart_beside_a_silent_shard(start_cluster):
     cluster.stop_node(partner)
     cluster.start_node(partner)
     cluster.wait_until_healthy(without=["shard-0"])
-    result = cluster.run("tenant", "usage", 1, "--to", (minute + 5) * 60, "--json", check=False)
-    assert result.returncode == 0 or "all counts of shard-0" in result.stderr
-    check_promise(result.returncode == 0, result.stderr)
-    assert json.loads(result.stdout)["outbound_packets"] == 5
+    assert count_packets(cluster, "--to", (minute + 5) * 60) == 5
 
 
 def test_loss_of_both_copies_fails_only_the_queries_of_their_minute(start_cluster):
