@@ -14,9 +14,13 @@ The next connection on a kept port is a session of its own. Lists omit ended ses
 **Rejected.** Logging the end only at the release, with the earlier time: the session would be in no list for 20 minutes, and the time would have to survive restarts.
 
 **A wrong guess.** The start of a kept port's next connection was at first not in snapshots, as a rare case. One minute of load with faults gave 65 rows with the first connection's start, so snapshots have it now.
-It is still not in the pinned tables, so a restarted process gives such a row the earlier start. `FlowReporterTest.RestartKeepsTheStartOfTheNextConnection` is expected to fail.
 
-**Open.** After a crashed shard's return, a model tester got the first connection's start and no end from `whois --at` for 16 of 40 second connections. A snapshot has the starts after all sessions, so its receiver has already logged the earlier one, and `whois` takes the first log that has the binding.
-Each start must precede its session in the same chunk. Preferring the latest start was rejected, since a paused buddy's is late. Lists and `trace` also show the first connection's age. `FlowReporterTest.SnapshotsReceiverLogsTheStartOfTheNextConnection` is expected to fail.
+**The next connection's start.** It was then kept in a map beside the table, and model testers found three holes. A restarted process gave 28 of 60 such rows the earlier start.
+A snapshot had the starts after all sessions, so its receiver had already logged the earlier one, and `whois --at` gave that and no end for 16 of 40. Lists and `trace` did not use the map.
+
+The start is now in the pinned entry (`Session::revival_delay`), and precedes every record that carries the session, in the same chunk. The entry had no free byte, so the rarely set end of a host's outage moved to a map instead.
+Release 0.7.0 does not restore that field, and its ticks are too large to pass for a delay, so the tables' format stays. A revived session costs a snapshot 26 bytes, as before.
+
+Rejected: raising `creation_tick`, which also says whether a former replica may hold the session, and preferring the latest start in `whois`, since a paused buddy's is late.
 
 **Tests.** `test_session_that_keeps_its_port_after_a_crash_has_ended`, and `FlowReporterTest`.

@@ -19,26 +19,16 @@ FlowReporter::FlowReporter(const SessionStore& store, const SessionLifetimes& li
       coverages_{{prefix, now, kNever}},
       next_coverage_report_time_(sink == nullptr ? kNever : now) {}
 
-std::optional<Time> FlowReporter::FindRevivalTime(SessionId id) const {
-  const auto entry = revival_times_.empty() ? revival_times_.end() : revival_times_.find(id);
-  return entry == revival_times_.end() ? std::nullopt : std::optional(entry->second);
-}
-
-Duration FlowReporter::GetAge(Time now, const Session& session) const {
-  const std::optional<Time> revival_time = FindRevivalTime(store_.GetId(session));
-  return revival_time ? now - *revival_time : lifetimes_.GetAge(now, session);
-}
-
 std::optional<EndStamp> FlowReporter::MakeEndStamp(Time now, const Session& session) const {
   if (sink_ == nullptr) return std::nullopt;
-  return EndStamp{sink_->ToUnixMilliseconds(now), ToTickCount(GetAge(now, session))};
+  return EndStamp{sink_->ToUnixMilliseconds(now), ToTickCount(lifetimes_.GetFlowAge(now, session))};
 }
 
 FlowEvent FlowReporter::MakeEvent(Time now, FlowEvent::Kind kind, const Session& session,
                                   bool is_owner) const {
   return {kind,
           is_owner,
-          GetAge(now, session),
+          lifetimes_.GetFlowAge(now, session),
           session.GetFlow(),
           session.vm,
           session.GetPublicEndpoint()};
@@ -58,14 +48,12 @@ void FlowReporter::ReportEnd(Time now, FlowEvent::Kind kind, const Session& sess
   FlowEvent event = MakeEvent(now, kind, session, is_owner);
   event.end_reason = reason;
   event.stamp = stamp;
-  if (IsPortRelease(kind) && !revival_times_.empty()) revival_times_.erase(store_.GetId(session));
   ReportAtCommit(now, event, position);
 }
 
 void FlowReporter::ReportRevival(Time now, const Session& session, bool is_owner,
                                  uint64_t position) {
   if (sink_ == nullptr) return;
-  SetRevivalTime(store_.GetId(session), now);
   ReportAtCommit(now, MakeEvent(now, FlowEvent::Kind::kActive, session, is_owner), position);
 }
 

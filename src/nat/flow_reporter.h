@@ -33,14 +33,8 @@ class FlowReporter {
   // `kind` is kEnded, kReleased or kDeleted.
   void ReportEnd(Time now, FlowEvent::Kind kind, const Session& session, bool is_owner,
                  EndReason reason, std::optional<EndStamp> stamp, uint64_t position);
-  // The next connection of the ended `session` starts at `now`.
+  // The next connection of the ended `session` has started.
   void ReportRevival(Time now, const Session& session, bool is_owner, uint64_t position);
-  // The start of the connection that has last revived the session `id`, for snapshots.
-  std::optional<Time> FindRevivalTime(SessionId id) const;
-  bool HasRevivals() const { return !revival_times_.empty(); }
-  void SetRevivalTime(SessionId id, Time time) {
-    if (sink_ != nullptr) revival_times_[id] = time;
-  }
   // Reports the events of the records up to `position`.
   void HandleCommit(uint64_t position);
   // The positions are those of a log that has ended. A commit in the next log includes them.
@@ -56,7 +50,6 @@ class FlowReporter {
     bool is_revoked = false;
   };
 
-  Duration GetAge(Time now, const Session& session) const;
   FlowEvent MakeEvent(Time now, FlowEvent::Kind kind, const Session& session, bool is_owner) const;
   void ReportAtCommit(Time now, const FlowEvent& event, uint64_t position);
   // Reports or discards the release of the endpoint that `next_event` binds.
@@ -74,7 +67,6 @@ class FlowReporter {
   std::deque<DeferredEvent> deferred_events_;  // In the order of the log.
   uint32_t first_event_number_ = 0;  // Of the front of `deferred_events_`. It may wrap around.
   absl::flat_hash_map<Endpoint, uint32_t> release_numbers_;  // Of those that may be revoked.
-  absl::flat_hash_map<SessionId, Time> revival_times_;
 };
 
 }  // namespace shardnat::nat

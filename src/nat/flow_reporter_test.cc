@@ -1,8 +1,9 @@
 #include "nat/flow_reporter.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
+
+#include <map>
 
 #include "nat/saved_tables.h"
 #include "nat/testing/test_replica.h"
@@ -147,7 +148,6 @@ TEST_F(FlowReporterTest, SnapshotHasTheStartOfTheNextConnection) {
   EXPECT_EQ(sink.events.back().stamp.value().age, ToTickCount(3s));
 }
 
-// A known issue: see journal/bug-ended-sessions-look-live.md.
 TEST_F(FlowReporterTest, RestartKeepsTheStartOfTheNextConnection) {
   const auto get_age_after_restart = [&] {
     RecordingSink sink(0s);
@@ -164,11 +164,12 @@ TEST_F(FlowReporterTest, RestartKeepsTheStartOfTheNextConnection) {
   owner_.logger().ReviveSession(now_ += 10s, *session_, {});
   owner_.CommitLog(now_);
   now_ += 3s;
-  const auto logged_age = get_age_after_restart();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(logged_age, ToTickCount(3s)), "logged_age");
+  EXPECT_EQ(get_age_after_restart(), ToTickCount(3s));
+  // Release 0.7.0 has saved the end of a host's outage there.
+  session_->revival_delay = owner_.table().clock().ToTick(now_);
+  EXPECT_EQ(get_age_after_restart(), ToTickCount(18s));
 }
 
-// A known issue: see journal/bug-ended-sessions-look-live.md.
 TEST_F(FlowReporterTest, SnapshotsReceiverLogsTheStartOfTheNextConnection) {
   const auto get_age_after_snapshot = [&] {
     owner_.unsent_records.clear();
@@ -184,8 +185,47 @@ TEST_F(FlowReporterTest, SnapshotsReceiverLogsTheStartOfTheNextConnection) {
   owner_.logger().ReviveSession(now_ += 10s, *session_, {});
   owner_.CommitLog(now_);
   now_ += 3s;
-  const Duration logged_age = get_age_after_snapshot();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(logged_age, 3s), "logged_age");
+  EXPECT_EQ(get_age_after_snapshot(), 3s);
+}
+
+TEST_F(FlowReporterTest, ChunksOfEverySizeHaveTheStartsOfTheirSessions) {
+  KeepPortForFormerReplica();
+  std::map<Endpoint, Duration> expected_ages = {{session_->GetPublicEndpoint(), 15s}};
+  std::vector<Session*> sessions;
+  for (uint16_t number = 2; number < 14; ++number) {
+    sessions.push_back(owner_.logger().Create(now_, MakeExampleFlow(number), VmId{1}).session);
+    expected_ages[sessions.back()->GetPublicEndpoint()] = 10s;
+  }
+  owner_.CommitLog(now_);
+  for (int index = 0; index < 10; ++index) {
+    if (now_ += 1s; index % 4 == 3) continue;
+    owner_.logger().EndSession(now_, *sessions[index]);
+    owner_.logger().ReviveSession(now_, *sessions[index], {});
+    expected_ages[sessions[index]->GetPublicEndpoint()] = (9 - index) * 1s;
+  }
+  owner_.CommitLog(now_);
+  for (size_t size = SnapshotScan::kMinChunkSize; size < 800; size += 13) {
+    RecordingSink sink(0s);
+    TestReplica receiver(kSettings, 32, now_, &sink);
+    for (SnapshotScan scan(owner_); !scan.IsFinished();) {
+      owner_.AppendChunk(now_, scan, size);
+      ASSERT_TRUE(receiver.applier().ApplyRecord(now_, owner_.unsent_records.back()).ok());
+    }
+    std::map<Endpoint, Duration> ages;
+    for (const FlowEvent& event : sink.events) ages[event.public_endpoint] = event.age;
+    EXPECT_TRUE(ages == expected_ages) << size;
+  }
+}
+
+TEST_F(FlowReporterTest, RepeatedSessionHasTheStartOfTheNextConnection) {
+  KeepPortForFormerReplica();
+  owner_.logger().EndSession(now_, *session_);
+  owner_.logger().ReviveSession(now_ += 10s, *session_, {});
+  owner_.logger().RepeatUncommittedSessions(now_ += 1s);
+  RecordingSink sink(0s);
+  TestReplica partial_buddy(kSettings, 32, now_, &sink);
+  ASSERT_TRUE(partial_buddy.applier().ApplyRecord(now_, owner_.unsent_records.back()).ok());
+  EXPECT_EQ(sink.events.at(0).age, 1s);
 }
 
 }  // namespace

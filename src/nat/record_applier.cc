@@ -11,6 +11,7 @@ absl::Status RecordApplier::ApplyRecord(Time now, Bytes bytes, uint64_t position
   SHARDNAT_CHECK(!table_.IsOwned());
   apply_position_ = position;
   end_stamp_.reset();
+  revival_delays_.clear();
   while (!bytes.empty()) {
     RETURN_IF_ERROR(DecodeRecord(bytes, [&](const auto& entry) { return ApplyEntry(now, entry); }));
   }
@@ -33,10 +34,11 @@ void RecordApplier::AwaitAppliedCommit(Session& session) {
   applied_creates_.push_back({apply_position_, table_.GetId(session)});
 }
 
-void RecordApplier::ReportEndOrRevival(Time now, const Session& session, bool was_end_logged) {
+void RecordApplier::ReportEndOrRevival(Time now, Session& session, bool was_end_logged) {
   if (end_stamp_) {
     table_.ReportEnd(now, session, *end_stamp_, apply_position_);
   } else if (was_end_logged && !session.has_ended) {
+    table_.lifetimes().RecordRevival(now, session);
     table_.flow_reporter().ReportRevival(now, session, /*is_owner=*/false, apply_position_);
   }
 }
@@ -171,6 +173,9 @@ absl::Status RecordApplier::ApplyEntry(Time now, const SessionRecord& record) {
   }
   const bool was_end_logged = session.is_end_logged;
   table_.lifetimes().ApplyHistory(now, session, record);
+  for (const auto& [id, delay] : revival_delays_) {
+    if (id == record.binding.id) session.revival_delay = delay;
+  }
   table_.ApplyProgress(now, session, record.progress);
   table_.PublishSession(session);
   if (existing == nullptr) table_.ReportFlowEvent(now, FlowEvent::Kind::kActive, session);
@@ -180,10 +185,7 @@ absl::Status RecordApplier::ApplyEntry(Time now, const SessionRecord& record) {
 
 absl::Status RecordApplier::ApplyEntry(Time now, const UpdateRecord& record) {
   if (record.id == kEndStampId && record.progress.has_ended != 0) {  // See EncodeRevival().
-    if (const SessionId id = record.progress.last_packet_age; table_.GetSession(id) != nullptr) {
-      const Tick tick = table_.clock().SubtractAge(now, record.progress.takeover_age);
-      table_.flow_reporter().SetRevivalTime(id, table_.clock().ToTime(tick));
-    }
+    revival_delays_.emplace_back(record.progress.last_packet_age, record.progress.takeover_age);
   } else if (record.id == kEndStampId) {
     end_stamp_ = DecodeEndStamp(record);
   } else if (Session* session = table_.GetSession(record.id)) {

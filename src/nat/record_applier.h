@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <deque>
 #include <span>
+#include <utility>
+#include <vector>
 
 #include "absl/status/statusor.h"
 #include "nat/session_table.h"
@@ -37,7 +39,7 @@ class RecordApplier {
   absl::StatusOr<Session*> AddSession(Time now, const CreateRecord& record);
   void AwaitAppliedCommit(Session& session);
   // Reports the end or the revival that the current entry has caused.
-  void ReportEndOrRevival(Time now, const Session& session, bool was_end_logged);
+  void ReportEndOrRevival(Time now, Session& session, bool was_end_logged);
   void PrefetchBinding(const Binding& binding) const;
   void PrefetchRelease(const QuarantineRecord& record) const;
   template <typename Entry>
@@ -52,9 +54,10 @@ class RecordApplier {
 
   SessionTable& table_;
   uint32_t replaced_count_ = 0;
-  std::deque<AppliedCreate> applied_creates_;  // The pending sessions.
-  uint64_t apply_position_ = 0;                // Of the current ApplyRecord().
-  std::optional<EndStamp> end_stamp_;          // Of that record.
+  std::deque<AppliedCreate> applied_creates_;               // The pending sessions.
+  uint64_t apply_position_ = 0;                             // Of the current ApplyRecord().
+  std::optional<EndStamp> end_stamp_;                       // Of that record.
+  std::vector<std::pair<SessionId, Tick>> revival_delays_;  // Of that record.
 };
 
 }  // namespace shardnat::nat

@@ -106,10 +106,10 @@ constexpr EndStamp DecodeEndStamp(const UpdateRecord& record) {
           fields.takeover_age};
 }
 
-// After a snapshot's sessions: the age of the connection that has revived the session `id`. It has
-// the form of an EndStamp, but with `has_ended`.
-constexpr UpdateRecord EncodeRevival(SessionId id, Tick age) {
-  return {kEndStampId, {.last_packet_age = id, .takeover_age = age, .has_ended = 1}};
+// The Session::revival_delay of the session `id` precedes its SessionRecord, in the same log record
+// or chunk. It has the form of an EndStamp, but with `has_ended`.
+constexpr UpdateRecord EncodeRevival(SessionId id, Tick delay) {
+  return {kEndStampId, {.last_packet_age = id, .takeover_age = delay, .has_ended = 1}};
 }
 
 // An existing session, in a snapshot or because it is unconfirmed.

@@ -110,11 +110,13 @@ struct alignas(32) Session : SessionHeader {
   uint32_t last_packet_tick = 0;  // Or the time of the end, if that is later.
   // See SessionLifetimes for these three.
   uint32_t creation_tick = 0;
-  uint32_t takeover_tick = 0;     // A lower bound of GetTakeoverTick(), and equal to it if overdue.
-  uint32_t host_outage_tick = 0;  // The start of the idle timeout, if it is after the last packet.
-  uint32_t contact_tick = 0;      // Of the last contact with the VM, or the last query.
-  uint32_t timer_tick = 0;        // See SessionTimers. 0 if no timer is running.
-  uint32_t checksum = 0;          // See ComputeChecksum().
+  uint32_t takeover_tick = 0;  // A lower bound of GetTakeoverTick(), and equal to it if overdue.
+  // From `creation_tick` to the start of the flow that has last revived the session, for reports.
+  // Release 0.7.0 has a tick or 0 here, and does not restore it.
+  uint32_t revival_delay = 0;
+  uint32_t contact_tick = 0;  // Of the last contact with the VM, or the last query.
+  uint32_t timer_tick = 0;    // See SessionTimers. 0 if no timer is running.
+  uint32_t checksum = 0;      // See ComputeChecksum().
 
   bool CanTranslate() const { return status == SessionStatus::kLive && !has_ended; }
   bool IsCounted() const { return !has_ended && idle_state != IdleState::kDormant; }  // By its cap.

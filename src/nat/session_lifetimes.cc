@@ -39,6 +39,10 @@ void SessionLifetimes::RecordCreation(Time now, Session& session) {
   session.creation_tick = tick;
 }
 
+void SessionLifetimes::ForgetHostOutage(const Session& session) {
+  if (!host_outage_ticks_.empty()) host_outage_ticks_.erase(session.GetPublicEndpoint());
+}
+
 void SessionLifetimes::SetIdleState(Session& session, IdleState state) {
   if (state == IdleState::kOverdue) session.takeover_tick = GetTakeoverTick(session);
   if (state == IdleState::kDormant) session.takeover_tick = GetLossTick(session);
@@ -70,8 +74,9 @@ Tick SessionLifetimes::GetExpiryTick(const Session& session) const {
   return GetDeadlineTick(idle_start, GetIdleTimeout(session));
 }
 
-void SessionLifetimes::RecordHostOutage(Session& session, Duration delay) {
-  Tick& tick = session.host_outage_tick;
+void SessionLifetimes::RecordHostOutage(const Session& session, Duration delay) {
+  if (delay <= 0s) return;
+  Tick& tick = host_outage_ticks_[session.GetPublicEndpoint()];
   tick =
       std::max(tick, GetLastPacketTick(session) + ToTickCount(std::min(delay, outage_extension_)));
 }
@@ -85,7 +90,9 @@ Tick SessionLifetimes::GetOutageExpiryTick(const Session& session) const {
   const Tick packet_tick = GetLastPacketTick(session);
   const Duration delay = outages_ == nullptr ? 0s : outages_->GetDelay(clock_.ToTime(packet_tick));
   const Tick idle_start = packet_tick + std::min(delay, outage_extension_) / kTickDuration;
-  return GetDeadlineTick(std::max(idle_start, session.host_outage_tick), GetIdleTimeout(session));
+  const auto host_outage = host_outage_ticks_.find(session.GetPublicEndpoint());
+  const Tick host_outage_tick = host_outage == host_outage_ticks_.end() ? 0 : host_outage->second;
+  return GetDeadlineTick(std::max(idle_start, host_outage_tick), GetIdleTimeout(session));
 }
 
 Tick SessionLifetimes::GetOverdueExpiryTick(const Session& session) const {
@@ -166,7 +173,7 @@ void SessionLifetimes::ApplyProgress(Time now, Session& session, const FlowProgr
 void SessionLifetimes::ApplyHistory(Time now, Session& session, const SessionRecord& record) {
   session.creation_tick = clock_.SubtractAge(now, record.age);
   session.takeover_tick = clock_.SubtractAge(now, record.progress.takeover_age);
-  session.host_outage_tick = 0;
+  ForgetHostOutage(session);
 }
 
 IdleState SessionLifetimes::GetEffectiveState(const Session& session) const {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <span>
 
+#include "absl/container/flat_hash_map.h"
 #include "base/outage_history.h"
 #include "nat/records.h"
 #include "nat/session.h"
@@ -45,6 +46,9 @@ class SessionLifetimes {
   }
 
   void RecordCreation(Time now, Session& session);
+  void RecordRevival(Time now, Session& session) const {
+    session.revival_delay = clock_.ToTick(now) - session.creation_tick;
+  }
   void SetIdleState(Session& session, IdleState state);
   // Whether a kLagging takeover has yet to be applied to `session`.
   bool IsOutdated(const Session& session) const {
@@ -52,6 +56,10 @@ class SessionLifetimes {
   }
 
   Duration GetAge(Time now, const Session& session) const;
+  // Since the session's last revival, or else its creation.
+  Duration GetFlowAge(Time now, const Session& session) const {
+    return std::max(GetAge(now, session) - session.revival_delay * kTickDuration, Duration::zero());
+  }
   Duration GetIdleDuration(Time now, const Session& session) const;
   Duration GetIdleTimeout(const Session& session) const;
   Tick GetLastPacketTick(const Session& session) const {
@@ -61,7 +69,8 @@ class SessionLifetimes {
   Tick GetExpiryTick(const Session& session) const;
   bool CanOutageDelayExpiry() const { return outage_extension_ > 0s; }
   // The outages of the session's host postpone the start of its idle timeout by `delay`.
-  void RecordHostOutage(Session& session, Duration delay);
+  void RecordHostOutage(const Session& session, Duration delay);
+  void ForgetHostOutage(const Session& session);
   // Whether this worker may have lost a packet that arrived after the start of `tick`.
   bool HasOutageSince(Tick tick) const;
   // When the timeout ends of the last packet that an outage may have lost, or 0.
@@ -109,6 +118,8 @@ class SessionLifetimes {
   TimeoutPolicy timeout_policy_;
   Duration outage_extension_;
   const OutageHistory* outages_ = nullptr;
+  // By public endpoint, the start of the idle timeout after the outages of the session's host.
+  absl::flat_hash_map<Endpoint, Tick> host_outage_ticks_;
 
   // The tick after this replica's last takeover, and after its last one with Inheritance::kLagging.
   Tick takeover_tick_ = 0;

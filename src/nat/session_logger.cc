@@ -149,6 +149,7 @@ void SessionLogger::ReviveSession(Time now, Session& session,
   session.is_expiring = false;
   ReachabilityChecks::RecordContact(tick, session);
   table_.UpdateTimer(session);
+  if (was_end_logged) table_.lifetimes().RecordRevival(now, session);
   RaiseConnectionNumber(now, session, connection_number);
   if (!was_end_logged) return;
   table_.flow_reporter().ReportRevival(now, session, /*is_owner=*/true,
@@ -186,12 +187,12 @@ void SessionLogger::RevokeUncommittedDeletes(Time now) {
     session.status = SessionStatus::kRestoring;
     MarkEnded(now, session);
     // The session has still ended at the time of its Delete.
-    std::optional<EndStamp> stamp = change.stamp;
-    if (session.is_end_logged) stamp.reset();
-    if (stamp) session.is_end_logged = true;
-    const uint64_t log_index = LogRecord(table_.DescribeSession(now, session), stamp);
+    const bool logs_end = change.stamp && !session.is_end_logged;
+    if (logs_end) session.is_end_logged = true;
+    const SessionRecord record = table_.DescribeSession(now, session);
+    const uint64_t log_index = logs_end ? LogRecord(record, change.stamp) : LogRecord(record);
     uncommitted_creates_.push_back({log_index, change.id});
-    if (stamp) table_.ReportEnd(now, session, *stamp, log_index);
+    if (logs_end) table_.ReportEnd(now, session, *change.stamp, log_index);
   }
 }
 

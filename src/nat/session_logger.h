@@ -81,9 +81,16 @@ class SessionLogger {
     tunnel::ConnectionNumber connection_number;
   };
 
-  uint64_t LogRecord(const auto& record, std::optional<EndStamp> stamp = std::nullopt) {
-    std::array<uint8_t, 2 * kMaxEncodedRecordSize> buffer;
+  template <typename Entry>
+  uint64_t LogRecord(const Entry& record, const std::optional<EndStamp>& stamp = std::nullopt) {
+    std::array<uint8_t, 3 * kMaxEncodedRecordSize> buffer;
     size_t size = stamp ? EncodeRecord(EncodeEndStamp(*stamp), buffer) : 0;
+    if constexpr (std::is_same_v<Entry, SessionRecord>) {
+      const SessionId id = record.binding.id;
+      if (const Tick delay = table_.GetSession(id)->revival_delay; delay != 0) {
+        size += EncodeRecord(EncodeRevival(id, delay), MutableBytes(buffer).subspan(size));
+      }
+    }
     size += EncodeRecord(record, MutableBytes(buffer).subspan(size));
     return delegate_.AppendRecord({buffer.data(), size});
   }

@@ -86,6 +86,9 @@ absl::StatusOr<Session*> SessionTable::RestoreSession(Time now, const Session& s
   const Tick max_tick = clock_.ToTick(now) + 1;
   session->last_packet_tick = std::min(saved.last_packet_tick, max_tick);
   session->creation_tick = std::min(saved.creation_tick, max_tick - 1);
+  if (saved.revival_delay <= max_tick - session->creation_tick) {  // Not a tick of release 0.7.0.
+    session->revival_delay = saved.revival_delay;
+  }
   session->takeover_tick = std::min(saved.takeover_tick, max_tick);
   session->last_packet_time = tunnel::LoadShared(saved.last_packet_time);
   session->idle_state = saved.idle_state;
@@ -168,6 +171,7 @@ void SessionTable::RemoveSession(Time now, Session& session, std::optional<EndSt
   ports_.ReleasePort(clock_.ToTick(now), GetPortSpace().ToIndex(session.GetPublicEndpoint()),
                      session.GetFlow(), session.vm);
   reachability_.RemoveSession(id);
+  lifetimes_.ForgetHostOutage(session);
   EraseSession(session);
   delegate_.HandleSessionRemoved(now, id, removed);
 }

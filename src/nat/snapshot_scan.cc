@@ -35,7 +35,6 @@ size_t SnapshotScan::ReadChunk(Time now, MutableBytes chunk) {
   if (is_due(Phase::kFullQuarantine)) size += ReadFullQuarantine(tick, chunk.subspan(size));
   if (is_due(Phase::kReleases)) size += ReadReleases(tick, chunk.subspan(size));
   if (is_due(Phase::kSessions)) size += ReadSessions(now, chunk.subspan(size));
-  while (is_due(Phase::kRevivals)) size += ReadRevival(now, chunk.subspan(size));
   return size;
 }
 
@@ -78,33 +77,28 @@ size_t SnapshotScan::ReadReleases(Tick now, MutableBytes output) {
 
 size_t SnapshotScan::ReadSessions(Time now, MutableBytes output) {
   EntryArray<SessionRecord> array;
+  size_t revivals_size = 0;
   const SessionId lowest_id = session_id_end_ - std::min(session_id_end_, kMaxIdsPerChunk);
   while (session_id_end_ > lowest_id && array.size() < batch_size_) {
     const SessionId id = --session_id_end_;
     table_.PrefetchSession(id - std::min(id, kSessionPrefetchDistance));
     const Session* session = table_.GetSession(id);
     if (session == nullptr || session->status == SessionStatus::kDeleting) continue;
+    if (session->revival_delay != 0) {
+      const MutableBytes rest = output.subspan(revivals_size);
+      if (rest.size() < std::max(kMinChunkSize, output.size() / 2)) {
+        ++session_id_end_;
+        break;
+      }
+      revivals_size += EncodeRecord(EncodeRevival(id, session->revival_delay), rest);
+    }
     array.AppendEntry(table_.DescribeSession(now, *session));
   }
-  const auto [size, count] =
-      array.size() > 0 ? WriteEntries(array, output) : std::pair<size_t, size_t>();
+  const auto [size, count] = array.size() > 0 ? WriteEntries(array, output.subspan(revivals_size))
+                                              : std::pair<size_t, size_t>();
   if (count < array.size()) session_id_end_ = array.GetEntry(count).binding.id + 1;
-  for (size_t index = 0; index < count && table_.flow_reporter().HasRevivals(); ++index) {
-    const SessionId id = array.GetEntry(index).binding.id;
-    if (table_.flow_reporter().FindRevivalTime(id)) revived_ids_.push_back(id);
-  }
-  if (session_id_end_ == 0) phase_ = revived_ids_.empty() ? Phase::kFinished : Phase::kRevivals;
-  return size;
-}
-
-size_t SnapshotScan::ReadRevival(Time now, MutableBytes output) {
-  const SessionId id = revived_ids_.back();
-  revived_ids_.pop_back();
-  if (revived_ids_.empty()) phase_ = Phase::kFinished;
-  const std::optional<Time> time = table_.flow_reporter().FindRevivalTime(id);
-  if (!time) return 0;
-  const TickClock& clock = table_.clock();
-  return EncodeRecord(EncodeRevival(id, clock.ToTick(now) - clock.ToTick(*time)), output);
+  if (session_id_end_ == 0) phase_ = Phase::kFinished;
+  return revivals_size + size;
 }
 
 }  // namespace shardnat::nat

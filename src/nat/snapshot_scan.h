@@ -14,30 +14,26 @@ namespace shardnat::nat {
 // quarantine ends earlier on the receiver than the settings require.
 class SnapshotScan {
  public:
+  // For a table with a flow log. Without one, kMaxEncodedRecordSize suffices.
+  static constexpr size_t kMinChunkSize = kEncodedRecordSize<UpdateRecord> + kMaxEncodedRecordSize;
+
   // `replica` must outlive the scan.
   explicit SnapshotScan(const SessionReplica& replica);
 
   bool IsFinished() const { return phase_ == Phase::kFinished; }
 
-  // Writes the next chunk to `chunk`, which has at least kMaxEncodedRecordSize bytes, and returns
+  // Writes the next chunk to `chunk`, which has at least kMinChunkSize bytes, and returns
   // its size. The work is bounded, so the size may be 0 before the scan is finished.
   size_t ReadChunk(Time now, MutableBytes chunk);
 
  private:
-  enum class Phase : uint8_t {
-    kStart,
-    kFullQuarantine,
-    kReleases,
-    kSessions,
-    kRevivals,
-    kFinished
-  };
+  enum class Phase : uint8_t { kStart, kFullQuarantine, kReleases, kSessions, kFinished };
 
-  // Each writes at most one entry or array to `output`, and returns its size.
+  // Each writes at most one entry or array to `output`, after the revivals of its sessions, and
+  // returns the size.
   size_t ReadFullQuarantine(Tick now, MutableBytes output);
   size_t ReadReleases(Tick now, MutableBytes output);
   size_t ReadSessions(Time now, MutableBytes output);
-  size_t ReadRevival(Time now, MutableBytes output);
   // Writes the first entries of the non-empty `array`, at least one. Returns the size of the output
   // and the number of entries.
   template <typename Entry>
@@ -50,7 +46,6 @@ class SnapshotScan {
   std::vector<QuarantineRecord> uncommitted_releases_;
   QuarantineQueue::Position release_end_;  // The releases before it have not been read.
   SessionId session_id_end_;               // The sessions below it have not been read.
-  std::vector<SessionId> revived_ids_;     // Of the sessions that have been read.
   // The entries that the next array starts with. Those that do not fit are read again.
   size_t batch_size_ = EntryArray<SessionRecord>::kMaxCount;
 };

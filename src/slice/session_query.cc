@@ -29,7 +29,7 @@ SessionInfo DescribeSession(Time now, const nat::SessionTable& table, const nat:
           .vm = session.vm,
           .public_endpoint = session.GetPublicEndpoint(),
           .state = nat::GetStateName(session),
-          .age = table.lifetimes().GetAge(now, session),
+          .age = table.lifetimes().GetFlowAge(now, session),
           .idle_duration = GetIdleDuration(now, table, session),
           .idle_timeout = table.lifetimes().GetIdleTimeout(session)};
 }
