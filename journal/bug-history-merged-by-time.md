@@ -15,9 +15,11 @@ Records without a stamp, of earlier releases, are still merged by time, but only
 - The start time as the identity: each replica rounds its own to 100 ms, and a paused buddy's is late.
 - The connection number: the record on disk has no room for it, and the two records would still have different positions in the order of pages.
 
-**Cost.** 26 more bytes of replication for each end. Segments have the format `SNATFLW3`, which 0.7.0 refuses to read. While a replica of 0.7.0 takes part, an end after a fault can still be listed twice.
+**Cost.** 26 more bytes of replication for each end. Segments have the format `SNATFLW3`, which 0.7.0 refuses to read.
 
-**Open.** A model tester lost a machine in the middle of an upgrade, and got 104 rows for 100 connections. A replica of 0.7.0 logs the release of a kept port as a deletion, up to 20 minutes after the stamped end.
-Equal start times would identify it, but the two records can be pages apart, and 0.7.0 gives the port's next connection the same start. `HistoryTest.ListsASessionOnceWhosePortAnEarlierReleaseFreedLater` is expected to fail.
+**During the upgrade.** A model tester lost a machine in the middle of an upgrade, and got 104 rows for 100 connections. A replica of 0.7.0 logs the release of a kept port as a deletion, up to 20 minutes after the stamped end.
+Equal start times would identify it, but the two records can be pages apart. Its upgraded partner logs the release at the same moment, though, so a page with unstamped records now also reads the releases, and a deletion that merges with one is omitted.
+Records merge if their periods overlap, because 0.7.0 gives a kept port's last connection the start of the first.
+A session is still listed twice if its port outlasts the last upgraded replica that knew of its end, which takes further faults (`HistoryTest.ListsASessionOnceWhosePortOnlyAnEarlierReleaseFreed`).
 
-**Tests.** `test_history_has_each_quick_reconnection_of_one_tuple`, `HistoryTest.ListsEachQuickSessionOfOneTupleOnce`, `FlowReporterTest.DeleteIsLoggedAtItsCommitWithTheOwnersTime`.
+**Tests.** `test_history_has_each_quick_reconnection_of_one_tuple`, `HistoryTest.ListsEachQuickSessionOfOneTupleOnce`, `HistoryTest.ListsASessionOnceWhosePortAnEarlierReleaseFreedLater`, `FlowReporterTest.DeleteIsLoggedAtItsCommitWithTheOwnersTime`.

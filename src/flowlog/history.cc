@@ -101,7 +101,8 @@ void HistoryScanner::AddIfMatch(const BindingRecord& record) {
     return;
   }
   const bool is_listed =
-      IsSessionEnd(record.kind) && start_ <= GetPosition(record) && GetPosition(record) < end_;
+      (IsSessionEnd(record.kind) || (request_.has_margin && IsPortRelease(record.kind))) &&
+      start_ <= GetPosition(record) && GetPosition(record) < end_;
   if (filter.remote_address.value_or(flow.remote.address) != flow.remote.address) {
     scan_.undecided_count += is_listed && flow.remote == Endpoint{} ? 1 : 0;
     return;
@@ -133,17 +134,21 @@ HistoryScan HistoryScanner::Finish() {
 }
 
 struct MergedSession {
-  BindingRecord record;              // The one with a stamp, or else the earliest.
+  BindingRecord record;              // The one with a stamp, a release, or else the earliest.
   std::vector<size_t> scan_indexes;  // Of all its records.
 };
 
 // `record` has the public endpoint of `session`, and is no earlier than its records.
 bool IsRecordOf(const MergedSession& session, const BindingRecord& record, size_t scan_index) {
   const BindingRecord& first = session.record;
-  if (first.has_stamp && record.has_stamp) return first.time == record.time;
+  if (first.has_stamp && record.has_stamp)
+    return first.time == record.time && IsSessionEnd(first.kind) == IsSessionEnd(record.kind);
+  // Release 0.7.0 gives a kept port's last session the start of the first.
+  const bool has_same_period =
+      std::chrono::abs(record.start_time - first.start_time) < kMaxStartTimeError ||
+      record.start_time < first.time;
   return record.time - first.time <= kMaxReplicaDelay && record.vm == first.vm &&
-         record.flow.inside == first.flow.inside &&
-         std::chrono::abs(record.start_time - first.start_time) < kMaxStartTimeError &&
+         record.flow.inside == first.flow.inside && has_same_period &&
          std::ranges::count(session.scan_indexes, scan_index) == 0;
 }
 
@@ -170,7 +175,12 @@ std::vector<MergedSession> MergeDeletions(std::span<const HistoryScan> scans) {
     }
     MergedSession& session = sessions[entry->second];
     const Endpoint remote = std::max(session.record.flow.remote, record->flow.remote);
-    if (record->has_stamp) session.record = *record;
+    const bool is_more_exact = record->kind == EventKind::kReleased ||
+                               record->start_time >= session.record.start_time + kMaxStartTimeError;
+    if (record->has_stamp || (is_more_exact && !session.record.has_stamp &&
+                              session.record.kind != EventKind::kReleased)) {
+      session.record = *record;
+    }
     session.record.flow.remote = remote;
     session.scan_indexes.push_back(scan_index);
   }
@@ -235,7 +245,7 @@ HistoryPage MergeScans(std::span<const HistoryScan> scans, const HistoryRequest&
   }
   for (const MergedSession& merged : MergeDeletions(scans)) {
     const BindingRecord& session = merged.record;
-    if (GetPosition(session) < GetPosition(request.cursor)) continue;
+    if (!IsSessionEnd(session.kind) || GetPosition(session) < GetPosition(request.cursor)) continue;
     if (page.next_cursor && GetPosition(session) >= page_end) break;
     if (page.sessions.size() == request.limit) {
       page.next_cursor = {session.time, session.public_endpoint, last_match_time};

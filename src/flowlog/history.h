@@ -36,7 +36,8 @@ struct HistoryRequest {
   HistoryFilter filter;
   HistoryCursor cursor;
   size_t limit = 0;
-  // Adds the deletions of the 2 s before and after the page. See HistoryScan::needs_margin.
+  // Adds the deletions of the 2 s before and after the page, and the releases of kept ports, which
+  // release 0.7.0 logs as deletions. See HistoryScan::needs_margin.
   bool has_margin = false;
 };
 

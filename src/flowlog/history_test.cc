@@ -131,8 +131,28 @@ TEST_F(HistoryTest, ListsEachQuickSessionOfOneTupleOnce) {
   }
 }
 
-// A known issue: see journal/bug-history-merged-by-time.md.
 TEST_F(HistoryTest, ListsASessionOnceWhosePortAnEarlierReleaseFreedLater) {
+  // The port is freed after its first session, or with the end of its second.
+  for (const EventKind last_kind : {EventKind::kReleased, EventKind::kDeleted}) {
+    for (const auto delay : {-30ms, 30ms}) {
+      const bool is_release = last_kind == EventKind::kReleased;
+      BindingRecord end = MakeDeletion(1, kHistoryStart, kHistoryStart + 10s);
+      BindingRecord last =
+          MakeDeletion(1, kHistoryStart + (is_release ? 0s : 20s), kHistoryStart + 30s);
+      end.kind = EventKind::kEnded;
+      last.kind = last_kind;
+      end.has_stamp = last.has_stamp = true;
+      for (const size_t shard : {0, 1}) std::filesystem::remove_all(directories_[shard].GetPath());
+      WriteLog(0, {end, last}, 1);
+      WriteLog(1, {MakeDeletion(1, kHistoryStart, last.time + delay)}, 1);
+      const auto expected = is_release ? std::vector{end} : std::vector{end, last};
+      for (const size_t limit : {1, 100}) EXPECT_TRUE(ListHistory({}, {}, limit) == expected);
+    }
+  }
+}
+
+// A known issue: see journal/bug-history-merged-by-time.md.
+TEST_F(HistoryTest, ListsASessionOnceWhosePortOnlyAnEarlierReleaseFreed) {
   BindingRecord end = MakeDeletion(1, kHistoryStart, kHistoryStart + 10s);
   end.kind = EventKind::kEnded;
   end.has_stamp = true;

@@ -118,9 +118,11 @@ def test_restart_of_spares_loses_no_records(start_cluster):
     history = wait_for_history(cluster, 8)
     for _ in range(2):
         shard = cluster.run("cluster", "add-shard", "--spare").stdout.strip()
+        directory = cluster.state_directory / "nodes" / shard / "flow-log"
+        wait_until((directory / "unused").exists, f"{shard} has registered")
         cluster.stop_node(shard)
         # A spare of release 0.7.0 leaves no file.
-        shutil.rmtree(cluster.state_directory / "nodes" / shard / "flow-log")
+        shutil.rmtree(directory)
         cluster.start_node(shard)
         cluster.run("shard", "add", shard)
     assert list_history(cluster) == history
