@@ -59,6 +59,19 @@ absl::StatusOr<Link> FindLink(uint32_t index) {
   return link;
 }
 
+absl::StatusOr<bool> HasAddress(uint32_t index, Ipv4Address address) {
+  ASSIGN_OR_RETURN(NetlinkSocket netlink, NetlinkSocket::Open());
+  netlink.BeginRequest(RTM_GETADDR, NLM_F_DUMP, ifaddrmsg{.ifa_family = AF_INET});
+  bool has_address = false;
+  RETURN_IF_ERROR(netlink.SendRequest("cannot list the addresses", [&](const nlmsghdr& reply) {
+    has_address |=
+        static_cast<const ifaddrmsg*>(mnl_nlmsg_get_payload(&reply))->ifa_index == index &&
+        ReadNumber<uint32_t>(GetAttributes(reply, sizeof(ifaddrmsg)), IFA_LOCAL) ==
+            htonl(address.value);
+  }));
+  return has_address;
+}
+
 absl::Status SetLinkState(uint32_t index, bool is_up) {
   ASSIGN_OR_RETURN(NetlinkSocket netlink, NetlinkSocket::Open());
   netlink.BeginRequest(RTM_SETLINK, 0,

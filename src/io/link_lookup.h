@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "base/address.h"
 
 namespace shardnat::io {
 
@@ -41,6 +42,8 @@ struct LinkStack {
 
 // These act on the current network namespace.
 absl::StatusOr<Link> FindLink(uint32_t index);
+// Unlike getifaddrs(), it lists no devices, of which a host may have thousands.
+absl::StatusOr<bool> HasAddress(uint32_t index, Ipv4Address address);
 absl::Status SetLinkState(uint32_t index, bool is_up);
 absl::StatusOr<LinkStack> FindLinkStack(const std::string& name);
 

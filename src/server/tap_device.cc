@@ -2,7 +2,6 @@
 
 #include "base/status.h"
 #include "io/link_lookup.h"
-#include "io/network_interface.h"
 
 namespace shardnat::server {
 
@@ -15,7 +14,8 @@ absl::Status CheckTapDevice(const config::VmDeviceConfig& device, uint32_t inter
   if (!link.is_tap_or_veth) {
     return MakeInvalidArgument("{} is not a TAP or veth device", device.name);
   }
-  if (io::FindInterfaceOfAddress(underlay_address).value_or("") == link.name) {
+  ASSIGN_OR_RETURN(const bool is_underlay, io::HasAddress(interface_index, underlay_address));
+  if (is_underlay) {
     return MakeInvalidArgument("{} is the host's underlay device", device.name);
   }
   for (const Ipv4Prefix prefix : device.local_prefixes) {
