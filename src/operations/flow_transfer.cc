@@ -93,7 +93,7 @@ absl::StatusOr<std::set<json>> FetchUsedTuples(OperatorClient& client,
 }  // namespace
 
 FlowTransfer::FlowTransfer(OperatorClient& client, const wire::Attachment& source,
-                           const wire::Attachment& destination)
+                           const tunnel::AttachmentToken& destination)
     : client_(client), source_(source), destination_(destination) {
   status_ = CallHost(client, destination, "start-import").status();
   if (!status_.ok()) return;
@@ -130,6 +130,8 @@ absl::Status FlowTransfer::RetryRequest(const std::function<absl::Status()>& req
 }
 
 absl::Status FlowTransfer::CopyFlows(VmRecorder& recorder, const wire::Attachment* intermediate) {
+  // An attachment between the source and the destination, which a concurrent command has recorded.
+  std::optional<wire::Attachment> successor;
   // The tuples whose connections are left out. Without a value, all are.
   std::optional<std::set<json>> used_tuples;
   const auto select_connections = [&] {
@@ -137,7 +139,12 @@ absl::Status FlowTransfer::CopyFlows(VmRecorder& recorder, const wire::Attachmen
     // source is the latest attachment that hosts and shards know, and the entries' numbers protect
     // reused tuples.
     const std::optional<store::VmRecord> record = recorder.ReadRecord(source_.vm);
-    if (record && record->move_counter > source_.move_counter) return;
+    if (record && record->move_counter > source_.move_counter) {
+      if (!record->is_detached && MakeVmRecord(destination_).Supersedes(*record)) {
+        successor = ToAttachment(*record);
+      }
+      return;
+    }
     const auto tuples =
         intermediate == nullptr ? std::set<json>() : FetchUsedTuples(client_, *intermediate);
     if (tuples.ok()) used_tuples = *tuples;
@@ -158,6 +165,13 @@ absl::Status FlowTransfer::CopyFlows(VmRecorder& recorder, const wire::Attachmen
   };
   RETURN_IF_ERROR(VisitPages(client_, source_, import_page,
                              [this](const Request& request) { return RetryRequest(request); }));
+  if (successor) {
+    source_ = *successor;
+    const auto action =
+        source_.host == destination_.host ? DeviceAction::kKeep : DeviceAction::kDelete;
+    RETURN_IF_ERROR(RetryRequest([&] { return RemoveFromHost(client_, source_, action); }));
+    return CopyFlows(recorder, intermediate);
+  }
   RETURN_IF_ERROR(
       CallHost(client_, destination_, "finish-import", {{"mac_address", mac_address_}}).status());
   if (dropped_count == 0) return absl::OkStatus();

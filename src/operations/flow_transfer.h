@@ -11,7 +11,7 @@ class FlowTransfer {
  public:
   // Starts the transfer, which must precede the installation of `destination`.
   FlowTransfer(OperatorClient& client, const wire::Attachment& source,
-               const wire::Attachment& destination);
+               const tunnel::AttachmentToken& destination);
 
   // Removes the source from its host, and waits for an agent that restarts, whose flow table
   // outlives it. Returns false if the source may remain there.
@@ -28,8 +28,8 @@ class FlowTransfer {
   absl::Status CopyFlows(VmRecorder& recorder, const wire::Attachment* intermediate);
 
   OperatorClient& client_;
-  const wire::Attachment source_;
-  const wire::Attachment destination_;
+  wire::Attachment source_;  // Or the later one that CopyFlows() has found in the VM's record.
+  const tunnel::AttachmentToken destination_;
   uint64_t mac_address_ = 0;  // The VM's, if the source knows it. A quiet guest does not show it.
   absl::Status status_;       // The first error that prevents the copy.
   Time deadline_ = kNever;    // For all retries together.
