@@ -6,4 +6,4 @@
 
 **Fix.** It lists only the IPv4 addresses. In the tester's script, a restart with 2,000 VMs then took 2.0 s instead of 94 and 105 s, in one run on a busy machine.
 
-**Test.** None shows the time, because tests do not assert speed. `test_tap.py` covers the refusal of the underlay device.
+**Test.** None shows the time, because tests do not assert speed.

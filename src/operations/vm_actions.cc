@@ -188,8 +188,11 @@ bool HasMoveTakenEffect(OperatorClient& client, const store::VmRecord& record,
 }
 
 void RemovePendingAttachment(OperatorClient& client, const store::VmRecord& record,
-                             HostId current_host) {
-  if (!record.HasPendingMove() || record.pending_host == current_host) return;
+                             const wire::Attachment& current) {
+  if (!record.HasPendingMove() || record.pending_host == current.host ||
+      record.pending_move_counter >= current.move_counter) {
+    return;
+  }
   wire::Attachment pending = ToAttachment(record);
   pending.host = record.pending_host;
   pending.move_counter = record.pending_move_counter;
@@ -305,7 +308,7 @@ absl::Status MoveVm(OperatorClient& client, VmRecorder& recorder, const Attached
       may_remain_on_source || MayHaveUnsavedRemoval(client, {ToString(old_attachment.host)});
   RETURN_IF_ERROR(CommitReplacement(client, recorder, token, old_attachment, is_retained));
   if (record && !IsPendingMove(*record, old_attachment)) {
-    RemovePendingAttachment(client, *record, token.host);
+    RemovePendingAttachment(client, *record, token);
   }
   RETURN_IF_ERROR(UpdateSigningKey(client, recorder, destination));
   return transfer_status;

@@ -30,9 +30,9 @@ tunnel::AttachmentToken IssueAttachment(const wire::Key& key, wire::Attachment a
 // If not, the VM may still work on the recorded host, so the move is superseded and not finished.
 bool HasMoveTakenEffect(OperatorClient& client, const store::VmRecord& record,
                         const AttachedVm& pending);
-// Call it once an attachment on `current_host` has superseded the pending move of `record`.
+// Removes the destination of the pending move of `record` if the recorded `current` supersedes it.
 void RemovePendingAttachment(OperatorClient& client, const store::VmRecord& record,
-                             HostId current_host);
+                             const wire::Attachment& current);
 
 // Does the remaining steps of the pending move of `record`, whose destination has `token`, for a
 // command that wants the VM on `next_host`. Its first command may have died, or may still run.

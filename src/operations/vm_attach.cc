@@ -17,6 +17,8 @@ using host::AttachmentState;
 using store::VmRecord;
 
 constexpr int kMaxAttachAttemptCount = 4;
+// A move waits this long for an agent that restarts, and then does without its flow entries.
+constexpr Duration kSourceTimeout = 3s;
 
 absl::Status CheckHostLacksVm(OperatorClient& client, const wire::Attachment& attachment) {
   const auto vms = FetchHostVms(client, attachment.host);
@@ -157,7 +159,11 @@ class Attach {
   absl::Status ReplaceAttachment() {
     const bool changes_host = record_.host != added_.host;
     if (changes_host) {
-      const auto other = FetchHostAttachments(client_, record_.host, admin::Request().timeout);
+      absl::StatusOr<HostAttachments> other;
+      os::RetryWhileUnavailable(options_.may_move ? kSourceTimeout : 0s, kHostRetryInterval, [&] {
+        other = FetchHostAttachments(client_, record_.host, admin::Request().timeout);
+        return other.status();
+      }).IgnoreError();
       const absl::StatusOr<AttachedVm> source =
           other.ok() ? other->list.FindVm(added_.id) : other.status();
       if (source.ok() && !source->IsSuperseded(&record_)) return Move(*source);
@@ -189,7 +195,7 @@ class Attach {
     const absl::Status transfer_status = transfer ? transfer->Finish(recorder_) : absl::OkStatus();
     RETURN_IF_ERROR(
         CommitReplacement(client_, recorder_, token, ToAttachment(record_), changes_host));
-    RemovePendingAttachment(client_, record_, token.host);
+    RemovePendingAttachment(client_, record_, token);
     RETURN_IF_ERROR(UpdateSigningKey(client_, recorder_, {token, vm_.device}));
     RETURN_IF_ERROR(transfer_status);
     return recorder_.GetError();

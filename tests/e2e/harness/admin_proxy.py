@@ -1,6 +1,7 @@
 """A proxy between the command line and one node's admin socket, which orders concurrent events."""
 
 import contextlib
+import re
 import socket
 import socketserver
 import tempfile
@@ -36,16 +37,16 @@ def delay_first_response(cluster: Cluster, node: str, path: str,
                         actions.pop()()
                     self.request.sendall(response)
 
-    node_directory = cluster.state_directory / "nodes" / node
     config_path = cluster.state_directory / "operator.toml"
     config = config_path.read_text()
+    # That of the node, or of an enclosing proxy.
+    [socket_path] = re.findall(rf"/[^\"']*{node}/admin\.sock", config)
     # The path of a socket has at most 107 bytes.
-    with (tempfile.TemporaryDirectory() as directory,
-          socketserver.ThreadingUnixStreamServer(f"{directory}/proxy.sock", Handler) as server):
-        Path(directory, "node").symlink_to(node_directory)
+    with (tempfile.TemporaryDirectory(suffix=node) as directory,
+          socketserver.ThreadingUnixStreamServer(f"{directory}/admin.sock", Handler) as server):
+        Path(directory, "node").symlink_to(Path(socket_path).parent)
         threading.Thread(target=server.serve_forever, daemon=True).start()
-        config_path.write_text(config.replace(f"{node_directory}/admin.sock",
-                                              f"{directory}/proxy.sock"))
+        config_path.write_text(config.replace(socket_path, f"{directory}/admin.sock"))
         try:
             yield
         finally:
