@@ -4,7 +4,7 @@
 
 namespace shardnat::policy {
 
-// Includes removed rules. It bounds what the rules take in etcd and in every worker.
+// The greatest id. It bounds what the rules take in etcd and in every worker.
 inline constexpr size_t kMaxRuleCount = 65'536;
 
 // Returns the rule with `match`, or null. One that is in force precedes a removed one.

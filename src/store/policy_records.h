@@ -25,7 +25,8 @@ struct RuleMatch {
   auto operator<=>(const RuleMatch&) const = default;
 };
 
-// A record keeps its match and action for ever, so that adding and removing one rule uses one key.
+// A removed rule keeps its record, so that adding and removing it uses one key. Another rule takes
+// that record only when all ids are used.
 struct RuleRecord {
   RuleId id{};
   uint64_t generation = 0;
