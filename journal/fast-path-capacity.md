@@ -68,4 +68,4 @@ The slices that use those tables then refuse new flows until sessions end or the
 
 Three sessions for each port can be too few as well, because the new buddies are not spread evenly. After one of four simulated shards failed, a survivor had replicas
 of 13 of the 16 slices, and all 13 refused another tenant. With one slice for each shard it had all 4. Four sessions for each port sufficed for the 16 slices.
-That is now the default. Other cluster sizes were not tried. `FullTableTest.SurvivorOfAFailureAdmitsOtherTenants` has the expected failure.
+That is now the default. Other cluster sizes were not tried. [A later fix](bug-failover-overfills-the-tables.md) lets the tables hold any single failure.

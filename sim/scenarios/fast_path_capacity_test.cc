@@ -1,7 +1,5 @@
 // A flow that does not fit the fast path's tables is refused. A snapshot can still exceed them,
-// by a limited amount.
-
-#include <gtest/gtest-spi.h>
+// up to twice their capacity.
 
 #include "sim/scenarios/scenario.h"
 
@@ -219,31 +217,61 @@ uint64_t CountRefusalsAfterAFailure(uint32_t sessions_per_port) {
   return get_refusal_count();
 }
 
-// A known issue, so the test has an expected failure. One survivor has replicas of 13 of the 16
-// slices, which is more than the ports of three shards. The default capacity covers four.
+// One survivor has replicas of 13 of the 16 slices, which is more than the ports of three shards.
 TEST(FullTableTest, SurvivorOfAFailureAdmitsOtherTenants) {
-  ASSERT_EQ(CountRefusalsAfterAFailure(/*sessions_per_port=*/4), 0);
-  const uint64_t refusal_count = CountRefusalsAfterAFailure(/*sessions_per_port=*/3);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal_count, 0), "refusal_count");
+  for (const uint32_t sessions_per_port : {3, 4}) {
+    EXPECT_EQ(CountRefusalsAfterAFailure(sessions_per_port), 0) << sessions_per_port;
+  }
 }
 
-TEST(FullTableTest, ShardWithoutRoomDoesNotBecomeTheBuddy) {
-  constexpr uint32_t kFlowCount = 3000;
-  constexpr SliceId kSlice{2};
-  Scenario sim({.fast_path_session_capacity = kFlowCount * 9 / 8});
-  // Every shard then has kFlowCount sessions.
-  for (uint32_t index = 0; index < 2 * kFlowCount; ++index) {
-    sim.traffic().OpenFlow(sim.PlaceOnSlice({sim.GetVm()}, index % 2 == 0 ? kFullSlice : kSlice));
-    sim.RunFor(100us);
+// Opens `flow_count` flows of tenant 1 on every second slice, and so on every shard.
+void FillEveryShard(Scenario& sim, uint16_t shard_count, uint32_t flow_count) {
+  for (uint32_t index = 0; index < flow_count; ++index, sim.RunFor(200us)) {
+    for (uint16_t slice = 0; slice < shard_count; slice += 2) {
+      sim.traffic().OpenFlow(sim.PlaceOnSlice({sim.GetVm()}, SliceId{slice}));
+    }
   }
   sim.RunFor(1s);
-  const Node buddy = sim.GetBuddy(kSlice);
-  sim.cluster().CrashNode(buddy);
+}
+
+// The ports far exceed the capacity, as after `address add`.
+TEST(FullTableTest, SurvivorHoldsTheSessionsOfTwoFullShardsAndAdmitsOnlyOtherTenants) {
+  constexpr uint32_t kSessionCapacity = 4096;
+  constexpr SliceId kSlice{2};
+  Scenario sim({.fast_path_session_capacity = kSessionCapacity});
+  FillEveryShard(sim, /*shard_count=*/4, kSessionCapacity);
+  ASSERT_GT(sim.cluster().GetCounter(kAllShards, "shard.refused.table_full"), 0);
+  sim.cluster().CrashNode(sim.GetBuddy(kSlice));
+  sim.RunFor(3s);
+  for (uint16_t index = 0; index < 4; ++index) {
+    const SliceId slice{index};
+    EXPECT_TRUE(sim.cluster().IsProtected(slice)) << index;
+    EXPECT_TRUE(sim.ConnectFlow(sim.PlaceOnSlice({sim.GetVm(2)}, slice)).is_established) << index;
+  }
+  EXPECT_FALSE(sim.ConnectFlow(sim.PlaceOnSlice({sim.GetVm(1)}, kSlice)).is_established);
+}
+
+// Of six full shards, three can hold all sessions twice, and two cannot.
+TEST(FullTableTest, ShardWithoutRoomDoesNotBecomeTheBuddy) {
+  constexpr uint32_t kFlowCount = 3000;
+  Scenario sim({.shard_count = 6, .fast_path_session_capacity = kFlowCount * 9 / 8});
+  FillEveryShard(sim, /*shard_count=*/6, kFlowCount);
+  const std::array slices = {SliceId{0}, SliceId{2}, SliceId{4}};
+  const auto count_protected_slices = [&] {
+    return std::ranges::count_if(slices, [&](SliceId id) { return sim.cluster().IsProtected(id); });
+  };
+  for (const int shard : {1, 3, 5}) {
+    sim.cluster().CrashNode(Node::Shard(shard));
+    sim.RunFor(5s);
+    ASSERT_EQ(count_protected_slices(), 3) << shard;
+  }
+  sim.cluster().CrashNode(Node::Shard(4));
   sim.RunFor(5s);
-  EXPECT_EQ(sim.GetBuddy(kSlice), buddy);
-  EXPECT_TRUE(sim.AuditFlow(sim.traffic().flows().back()));
-  sim.cluster().StartNode(buddy);
-  EXPECT_TRUE(sim.WaitUntilHealthy(10s));
+  EXPECT_EQ(count_protected_slices(), 1);
+  const std::deque<Flow>& flows = sim.traffic().flows();
+  for (size_t index = 0; index < slices.size(); ++index) EXPECT_TRUE(sim.AuditFlow(flows[index]));
+  sim.cluster().StartNode(Node::Shard(4));
+  EXPECT_TRUE(sim.RunUntil([&] { return count_protected_slices() == 3; }, 20s, 100ms));
 }
 
 }  // namespace

@@ -164,6 +164,15 @@ TEST_F(NodeConfigTest, DefaultSessionCapacityFollowsThePrefix) {
   EXPECT_EQ(LoadShard({"prefix=198.18.0.0/24"})->fast_path.session_capacity, 16'777'214);
 }
 
+TEST_F(NodeConfigTest, DefaultSessionCapacityCoversTheSlicesOfEachWorker) {
+  constexpr uint32_t kCapacityPerSlice = 4 * 4 * 65'536;
+  for (const auto& [worker_count, slice_count] : {std::pair(3, 2), {4, 1}, {15, 1}}) {
+    const auto config =
+        LoadShard({"prefix=198.18.0.0/28", "workers=" + std::to_string(worker_count)});
+    EXPECT_EQ(config->fast_path.session_capacity / worker_count, slice_count * kCapacityPerSlice);
+  }
+}
+
 TEST_F(NodeConfigTest, ReadsAndValidatesFastPathKeys) {
   const absl::StatusOr<ShardConfig> config =
       LoadShard({"fast_path.session_capacity=5000", "fast_path.vm_capacity=70",

@@ -6,6 +6,7 @@
 #include "config/cluster_settings.h"
 #include "config/etcd_settings.h"
 #include "packet/special_address.h"
+#include "store/actions.h"
 
 namespace shardnat::config {
 namespace {
@@ -90,7 +91,8 @@ fastpath::Config ReadFastPathConfig(TomlReader& reader, const shard::ShardConfig
                                     Ipv4Prefix prefix) {
   fastpath::Config config = {.shard = core.id,
                              .worker_count = static_cast<uint32_t>(core.worker_count),
-                             .session_capacity = fastpath::GetDefaultSessionCapacity(prefix),
+                             .session_capacity = fastpath::GetDefaultSessionCapacity(
+                                 prefix, store::kDefaultSliceCount, core.worker_count),
                              .tunnel_mtu = core.slice.nat.tunnel_mtu,
                              .max_packet_age = core.link.max_packet_age};
   reader.Read("fast_path.session_capacity", config.session_capacity);

@@ -9,14 +9,19 @@ namespace shardnat::fastpath {
 namespace {
 
 uint32_t GetBucketsPerWorker(const Config& config) {
-  return nat::SessionMemory::GetBucketsPerWorker(config.session_capacity / config.worker_count);
+  return nat::SessionMemory::GetBucketsPerWorker(config.session_capacity / config.worker_count,
+                                                 config.worker_count);
 }
 
 }  // namespace
 
-uint32_t GetDefaultSessionCapacity(Ipv4Prefix prefix) {
-  const uint64_t port_count = uint64_t{prefix.GetAddressCount()} << 16;
-  return std::clamp<uint64_t>(4 * port_count, Config().session_capacity, IndexKey::kMaxEntryIndex);
+uint32_t GetDefaultSessionCapacity(Ipv4Prefix prefix, uint32_t slice_count, uint32_t worker_count) {
+  slice_count = std::min<uint64_t>(slice_count, prefix.GetAddressCount());
+  const uint64_t ports_per_slice = (uint64_t{prefix.GetAddressCount()} << 16) / slice_count;
+  // The workers get equal parts of the capacity, and each slice uses one worker.
+  const uint64_t slices_per_worker = (slice_count - 1) / std::max(worker_count, 1U) + 1;
+  return std::clamp<uint64_t>(4 * ports_per_slice * slices_per_worker * worker_count,
+                              Config().session_capacity, IndexKey::kMaxEntryIndex);
 }
 
 absl::Status ValidateConfig(const Config& config) {

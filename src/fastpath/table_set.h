@@ -25,7 +25,7 @@ struct Config {
   ShardId shard{};
   Incarnation incarnation = 0;
   uint32_t worker_count = 1;
-  // Of both roles, divided equally among the workers. Each takes 16 bytes in the index from the
+  // Of both roles, divided equally among the workers. Each takes 26 bytes in the index from the
   // start, and 96 more while it exists.
   uint32_t session_capacity = 1 << 20;
   uint32_t vm_capacity = 1 << 18;    // Likewise.
@@ -37,9 +37,10 @@ struct Config {
   Duration worker_packet_burst = 100ms;
 };
 
-// One session for each port of four shards with such a `prefix`, which a shard can hold after a
-// failure, within the range from the default of Config to the greatest valid capacity.
-uint32_t GetDefaultSessionCapacity(Ipv4Prefix prefix);
+// On each worker, one session for each port of its slices of four shards with such a `prefix`,
+// which it can hold after a failure. A shard has up to `slice_count` slices, which is at least 1.
+// The result is in the range from the default of Config to the greatest valid capacity.
+uint32_t GetDefaultSessionCapacity(Ipv4Prefix prefix, uint32_t slice_count, uint32_t worker_count);
 absl::Status ValidateConfig(const Config& config);
 uint32_t GetBucketCount(const Config& config);
 uint32_t GetSessionEntryCount(const Config& config);

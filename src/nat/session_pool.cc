@@ -9,6 +9,8 @@ namespace shardnat::nat {
 namespace {
 
 constexpr uint32_t kReserveDivisor = 16;
+// Above the capacity, shares are smaller by this factor, so the tenants that fill it get no more.
+constexpr int64_t kExcessShareDivisor = 8;
 
 std::span<Session> GetWorkerEntries(const SessionMemory& memory, uint32_t worker_index) {
   const size_t count = memory.entries.size() / memory.index.worker_count;
@@ -153,10 +155,30 @@ void SessionPool::SetDestinationFilter(std::function<bool(Ipv4Address)> is_block
   }
 }
 
+void SessionPool::AdjustCharge(int64_t session_count) {
+  charge_ += session_count;
+  // It leaves at most the size of the reserve as room.
+  excess_charge_ =
+      std::max<int64_t>(0, std::min(excess_charge_, 2 * GetReserve() - GetFreeCapacity()));
+}
+
+void SessionPool::AdjustChargeOfTable(int64_t session_count) {
+  excess_charge_ += session_count;
+  AdjustCharge(session_count);
+}
+
+std::vector<TenantId> SessionPool::ListTenantsOverShare() const {
+  const int64_t room = CountAdmissibleSessions();
+  const int64_t room_within_capacity = std::min(room, GetFreeCapacity() - GetReserve());
+  return shares_.ListTenantsOverShare(std::max(room_within_capacity, room / kExcessShareDivisor));
+}
+
+int64_t SessionPool::GetReserve() const { return memory_.capacity_per_worker / kReserveDivisor; }
+
 int64_t SessionPool::CountAdmissibleSessions() const {
   const int64_t page_count = std::ssize(entries_) / kSessionsPerPage;
   const int64_t free_page_count = page_count - std::ssize(first_ids_) + std::ssize(free_pages_);
-  return std::min(GetFreeCapacity() - memory_.capacity_per_worker / kReserveDivisor,
+  return std::min(std::min(GetFreeCapacity() + excess_charge_, GetSnapshotRoom()) - GetReserve(),
                   (free_page_count - page_count / kReserveDivisor) * kSessionsPerPage);
 }
 

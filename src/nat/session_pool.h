@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <optional>
 #include <span>
@@ -20,9 +21,14 @@ inline constexpr uint32_t kSessionsPerPage = 64;
 
 // The arrays that all workers of a shard share with its fast path. They start as zero bytes.
 struct SessionMemory {
-  // A session has two keys, so the buckets of a worker with `capacity` sessions are half full. The
-  // rest is for snapshots.
-  static uint32_t GetBucketsPerWorker(uint32_t capacity) { return capacity / 4 + 256; }
+  // A session has two keys, so the buckets are then two thirds full.
+  static constexpr uint32_t kMaxSessionsPerBucket = 5;
+  // The survivors of a failure take the sessions of one shard, so twice the `capacity` of a worker
+  // holds them in any distribution. Near the greatest capacity, the entries end first.
+  static uint32_t GetBucketsPerWorker(uint32_t capacity, uint32_t worker_count = 1) {
+    const uint32_t session_count = std::min(2 * capacity, IndexKey::kMaxEntryIndex / worker_count);
+    return std::max(session_count / kMaxSessionsPerBucket, capacity / 4) + 256;
+  }
 
   std::span<Session> entries;  // An equal share of whole pages for each worker.
   std::span<IndexBucket> buckets;
@@ -96,20 +102,25 @@ class SessionPool {
   void SetDestinationFilter(std::function<bool(Ipv4Address)> is_blocked);
 
   // The tables charge their sessions to the worker's capacity.
-  void AdjustCharge(int64_t session_count) { charge_ += session_count; }
+  void AdjustCharge(int64_t session_count);
+  // For a whole table that arrives or leaves. A failover that fills the capacity thus leaves some
+  // of the room that there was before it.
+  void AdjustChargeOfTable(int64_t session_count);
   int64_t GetFreeCapacity() const { return memory_.capacity_per_worker - charge_; }
   // A snapshot protects flows that exist, so it may exceed the capacity while the index is
   // reliable.
   int64_t GetSnapshotRoom() const { return GetMaxSessionCount() - charge_; }
   // Whether to admit flows, and whose not.
   bool HasRoom() const { return CountAdmissibleSessions() > 0 && vms_.HasRoom(); }
-  std::vector<TenantId> ListTenantsOverShare() const {
-    return shares_.ListTenantsOverShare(CountAdmissibleSessions());
-  }
+  std::vector<TenantId> ListTenantsOverShare() const;
 
  private:
-  uint32_t GetMaxSessionCount() const { return memory_.index.buckets_per_worker * 5; }
-  // It reserves a sixteenth for the flows that other shards have admitted. May be negative.
+  uint32_t GetMaxSessionCount() const {
+    return memory_.index.buckets_per_worker * SessionMemory::kMaxSessionsPerBucket;
+  }
+  // For the flows that other shards have admitted.
+  int64_t GetReserve() const;
+  // Without that reserve. May be negative.
   int64_t CountAdmissibleSessions() const;
   uint32_t GetEntryIndex(const Session& entry) const { return &entry - memory_.entries.data(); }
   // Calls `change()`, during which the entry's checksum may be wrong. See PoolHeader.
@@ -130,6 +141,7 @@ class SessionPool {
   absl::flat_hash_set<TableId> table_ids_;
   uint32_t last_table_number_ = 0;
   int64_t charge_ = 0;
+  int64_t excess_charge_ = 0;  // The part that admission ignores. See AdjustChargeOfTable().
   TableShares shares_{GetMaxSessionCount()};
   std::function<bool(Ipv4Address)> is_blocked_ = [](Ipv4Address) { return false; };
 };

@@ -28,6 +28,7 @@ absl::Status SessionReplica::Restore(Time now, const SavedTable& saved) {
   }
   while (ports.GetNextDeadline() <= table_.clock().ToTick(now))
     ports.EndDueQuarantines(table_.clock().ToTick(now));
+  table_.ReserveCapacity(saved.sessions.size());
   for (size_t index = 0; index < saved.sessions.size(); ++index) {
     constexpr size_t kPrefetchDistance = 6;
     const Session& later =
@@ -41,6 +42,7 @@ absl::Status SessionReplica::Restore(Time now, const SavedTable& saved) {
     if (session->status != SessionStatus::kLive)
       logger_.AddUnconfirmedSession(table_.GetId(*session));
   }
+  table_.ReserveCapacity(0);
   return absl::OkStatus();
 }
 

@@ -94,7 +94,7 @@ Session* SessionStore::InsertSession(SessionId id, Session session) {
     return nullptr;
   }
   storage_.header().session_count.Store(++session_count_);
-  UpdateCharge();
+  pool_.AdjustCharge(UpdateCharge());
   id_limit_ = std::max(id_limit_, id + 1);
   udp_address_index_.InsertSession(session);
   return GetSession(id);
@@ -121,7 +121,7 @@ void SessionStore::EraseSession(Session& session) {
   page.used_mask &= ~GetMask(id);
   FreePageIfEmpty(page);
   storage_.header().session_count.Store(--session_count_);
-  UpdateCharge();
+  pool_.AdjustCharge(UpdateCharge());
 }
 
 void SessionStore::FreePageIfEmpty(Page& page) {
@@ -130,17 +130,17 @@ void SessionStore::FreePageIfEmpty(Page& page) {
 
 void SessionStore::ReserveCapacity(uint32_t session_count) {
   reserved_count_ = session_count;
-  UpdateCharge();
+  pool_.AdjustChargeOfTable(UpdateCharge());
 }
 
 void SessionStore::ReleaseCapacity() {
   is_charged_ = false;
-  UpdateCharge();
+  pool_.AdjustChargeOfTable(UpdateCharge());
 }
 
-void SessionStore::UpdateCharge() {
+int64_t SessionStore::UpdateCharge() {
   const uint32_t charge = is_charged_ ? std::max(session_count_, reserved_count_) : 0;
-  pool_.AdjustCharge(int64_t{charge} - std::exchange(charge_, charge));
+  return int64_t{charge} - std::exchange(charge_, charge);
 }
 
 bool SessionStore::EraseSomeSessions() {

@@ -119,7 +119,7 @@ class SessionStore {
   void RemoveVmSession(uint32_t vm_index);
   bool TryFillEntry(Page& page, SessionId id, const Session& session);
   void FreePageIfEmpty(Page& page);
-  void UpdateCharge();
+  int64_t UpdateCharge();  // Returns the change.
 
   SessionPool& pool_;
   const TableId table_id_;

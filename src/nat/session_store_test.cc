@@ -22,8 +22,8 @@ TEST(SessionStoreTest, FindsEachSessionWhileAFullIndexChanges) {
   SessionStore store(memory.pool);
   Random random(1);
   std::vector<uint32_t> numbers;
-  for (uint32_t number = 0; number < 4 * kCapacity; ++number) {
-    if (numbers.size() == kCapacity * 5 / 4) {
+  for (uint32_t number = 0; number < 6 * kCapacity; ++number) {
+    if (numbers.size() == 2 * kCapacity) {
       std::swap(numbers[random.DrawBelow(numbers.size())], numbers.back());
       store.EraseSession(*store.FindByFlow(MakeExampleFlow(numbers.back())));
       ASSERT_FALSE(HasSession(store, numbers.back()));
@@ -53,7 +53,7 @@ TEST(SessionStoreTest, FailedInsertionAndDestructionLeakNothing) {
     SessionStore store(memory.pool);
     uint32_t count = 0;
     while (store.InsertSession(store.ChooseId(), MakeExampleSession(count)) != nullptr) ++count;
-    EXPECT_GT(count, kCapacity * 5 / 4);
+    EXPECT_GT(count, 2 * kCapacity);
     EXPECT_FALSE(HasSession(store, count));
     EXPECT_FALSE(memory.pool.HasRoom());
   }

@@ -31,7 +31,7 @@ class TestPool {
  private:
   SessionMemory AllocateMemory(uint32_t capacity) {
     const uint32_t bucket_count = SessionMemory::GetBucketsPerWorker(capacity);
-    return {.entries = arena_.AllocateArray<Session>(size_t{2} * capacity),
+    return {.entries = arena_.AllocateArray<Session>(size_t{3} * capacity),
             .buckets = arena_.AllocateArray<IndexBucket>(bucket_count),
             .index = {{0x243f'6a88'85a3'08d3, 0x1319'8a2e'0370'7345}, bucket_count, 1},
             .capacity_per_worker = capacity};
