@@ -12,8 +12,8 @@
 namespace shardnat::fastpath {
 
 // The first class has one bucket for each tenant. The fast path cannot verify the sender of
-// any other class, so each of those has one bucket for each worker, of which one sender
-// gets at most half.
+// any other class, so each of those has one bucket for each worker, of which each sender
+// gets a share.
 enum class TrafficClass : uint32_t {
   kTenantPacket,
   kRelayedReply,    // By tenant. What RelayDelivery() does not take.

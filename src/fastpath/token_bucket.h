@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "tunnel/shared_memory.h"
@@ -16,6 +17,12 @@ inline bool TryTakeToken(uint64_t& full_time_ns, uint64_t now_ns, uint64_t inter
   if (previous_ns < now_ns) __sync_val_compare_and_swap(&full_time_ns, previous_ns, now_ns);
   __sync_fetch_and_add(&full_time_ns, interval_ns);
   return true;
+}
+
+// The part of `burst_ns` whose tokens are in such a bucket.
+inline uint64_t GetFreeTimeNs(const uint64_t& full_time_ns, uint64_t now_ns, uint64_t burst_ns) {
+  const uint64_t used_ns = std::max(tunnel::LoadShared(full_time_ns), now_ns) - now_ns;
+  return burst_ns - std::min(used_ns, burst_ns);
 }
 
 }  // namespace shardnat::fastpath

@@ -13,7 +13,8 @@
 namespace shardnat::fastpath {
 
 // Processes one packet. `Memory` is as for TableReader, and also has `GetCpuIndex()`, and
-// `GetTokenBucket(Account)`, which returns a uint64_t* to a value that starts as 0, or null.
+// `GetTokenBucket(Account)`, which returns a uint64_t* to a value that starts as 0, or null. The
+// next call can invalidate it.
 template <typename Memory>
 class Translator {
  public:
@@ -317,17 +318,28 @@ class Translator {
     SelectWorker();
     verdict_.sender = sender;
     const bool is_admitted =
-        sender.IsVerified() ? TryTakeTokens(sender.GetAccount(), 1)
-                            : TryTakeTokens(sender.GetAccount(), 2) &&
-                                  TryTakeTokens(sender.GetClassAccount(verdict_.worker_index), 1);
+        sender.IsVerified() ? TryTakeTokens(sender.GetAccount(), 1, shard_.settings.worker_burst_ns)
+                            : TryTakeSharedToken(sender);
     return is_admitted ? Counter::kPassedToWorker : Counter::kWorkerRateLimit;
   }
-  bool TryTakeTokens(Account account, uint64_t token_count) {
+  // A sender's rate and burst shrink with the free part of its class's bucket. So senders with
+  // excess demand get equal rates, at most half of the class's, and leave tokens for every other.
+  bool TryTakeSharedToken(Sender sender) {
+    const Account class_account = sender.GetClassAccount(verdict_.worker_index);
+    const uint64_t* class_bucket = memory_.GetTokenBucket(class_account);
+    const uint64_t burst_ns = shard_.settings.worker_burst_ns;
+    const uint64_t free_ns =
+        class_bucket == nullptr ? burst_ns : GetFreeTimeNs(*class_bucket, now_ns_, burst_ns);
+    return free_ns >= shard_.settings.worker_packet_interval_ns &&
+           TryTakeTokens(sender.GetAccount(), std::max<uint64_t>(2, burst_ns / free_ns),
+                         std::min(burst_ns, 2 * free_ns)) &&
+           TryTakeTokens(class_account, 1, burst_ns);
+  }
+  bool TryTakeTokens(Account account, uint64_t token_count, uint64_t burst_ns) {
     uint64_t* bucket = memory_.GetTokenBucket(account);
-    const Settings& settings = shard_.settings;
     return bucket == nullptr ||
-           TryTakeToken(*bucket, now_ns_, token_count * settings.worker_packet_interval_ns,
-                        settings.worker_burst_ns);
+           TryTakeToken(*bucket, now_ns_, token_count * shard_.settings.worker_packet_interval_ns,
+                        burst_ns);
   }
 
   Memory& memory_;

@@ -159,11 +159,18 @@ TEST_F(TranslatorTest, OneSendersFloodLeavesTokensForOthersOfItsClass) {
     }
     return admitted_count;
   };
-  for (const uint32_t sender : {1, 2, 3}) {
-    const uint32_t expected_count = sender < 3 ? kBurstSize / 2 : 0;
-    EXPECT_EQ(count_admitted(make_lookup(sender)), expected_count);
-    EXPECT_EQ(count_admitted(make_fragment(sender)), expected_count);
-  }
+  const auto expect_shares = [&](const auto& make_datagram) {
+    uint32_t total_count = count_admitted(make_datagram(1));
+    EXPECT_EQ(total_count, kBurstSize / 2);
+    for (const uint32_t sender : {2, 3}) {
+      const uint32_t admitted_count = count_admitted(make_datagram(sender));
+      EXPECT_GT(admitted_count, 0);
+      total_count += admitted_count;
+    }
+    EXPECT_LT(total_count, kBurstSize);
+  };
+  expect_shares(make_lookup);
+  expect_shares(make_fragment);
   EXPECT_EQ(SendOutbound(flow_, {.tcp_flags = tcp::kSyn}).outcome, Counter::kPassedToWorker);
 }
 

@@ -11,6 +11,7 @@ constexpr Duration kPassInterval = 2 * kTick;
 constexpr Duration kStepInterval = 1ms;
 // The bounds of one step, which keep it under about 0.2 ms.
 constexpr uint32_t kMaxSkippedCount = 65'536;
+constexpr uint32_t kMaxQueuedCount = 2048;
 constexpr uint32_t kMaxCheckedCount = 1024;
 constexpr size_t kMaxNoticeCount = 128;
 constexpr size_t kMaxProbedCount = 64;
@@ -106,23 +107,35 @@ void FlowScanner::HandleAck(AttachmentKey attachment, const tunnel::CloseNotice&
 Time FlowScanner::Poll(Time now) {
   if (now < next_step_time_) return next_step_time_;
   SuspendNoticesAfterAbsence(now);
-  if (next_index_ == 1) is_full_pass_ = std::exchange(is_full_pass_due_, false);
-  const tunnel::CoarseTime tick = ToCoarseTime(now);
-  const FlowIndex last_index = std::min(flows_.header().used_count, next_index_ + kMaxSkippedCount);
+  if (now >= next_pass_time_) QueueDueEntries(now);
   for (uint32_t checked_count = 0;
-       next_index_ <= last_index && checked_count < kMaxCheckedCount &&
+       !due_entries_.IsEmpty() && checked_count < kMaxCheckedCount &&
        notice_count_ < kMaxNoticeCount && probed_entries_.size() < kMaxProbedCount;
-       ++next_index_) {
-    if (!is_full_pass_ && tunnel::LoadShared(flows_.GetCheckTime(next_index_)) > tick) continue;
-    ++checked_count;
-    ScanEntry(now, next_index_);
+       ++checked_count) {
+    if (const FlowIndex index = due_entries_.PopEntry(); index != kNoFlow) ScanEntry(now, index);
   }
   FlushNotices(now);
   FlushProbes(now);
-  if (next_index_ <= flows_.header().used_count) return next_step_time_ = now + kStepInterval;
+  const bool has_work = !due_entries_.IsEmpty() || now >= next_pass_time_;
+  return next_step_time_ = has_work ? now + kStepInterval : next_pass_time_;
+}
+
+void FlowScanner::QueueDueEntries(Time now) {
+  if (next_index_ == 1) is_full_pass_ = std::exchange(is_full_pass_due_, false);
+  const tunnel::CoarseTime tick = ToCoarseTime(now);
+  const FlowIndex last_index = std::min(flows_.header().used_count, next_index_ + kMaxSkippedCount);
+  for (uint32_t count = 0; next_index_ <= last_index && count < kMaxQueuedCount; ++next_index_) {
+    const std::atomic_ref check_time(flows_.GetCheckTime(next_index_));
+    if (!is_full_pass_ && check_time > tick) continue;
+    ++count;
+    // The next agent starts with a full pass, so the queue need not outlive this one.
+    check_time = FlowCheckTimes::kNever;
+    due_entries_.PushEntry(flows_.GetShareIndex(next_index_), next_index_);
+  }
+  if (next_index_ <= flows_.header().used_count) return;
   next_index_ = 1;
+  next_pass_time_ = now + kPassInterval;
   flows_.EraseUnusedAttachments([&](AttachmentKey key) { return delegate_.HasAttachment(key); });
-  return next_step_time_ = now + kPassInterval;
 }
 
 // A packet that changes the entry after the snapshot resets the check time, and makes each write

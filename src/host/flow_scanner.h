@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/outage_history.h"
+#include "host/due_entry_queue.h"
 #include "host/flow_store.h"
 
 namespace shardnat::host {
@@ -54,6 +55,8 @@ class FlowScanner {
   Time Poll(Time now);
 
  private:
+  // Continues the current pass over the table.
+  void QueueDueEntries(Time now);
   void ScanEntry(Time now, FlowIndex index);
   // Returns the time of the entry's next check, or nothing if it must be erased.
   std::optional<Time> CheckEntry(Time now, FlowSnapshot& entry);
@@ -76,6 +79,8 @@ class FlowScanner {
 
   FlowIndex next_index_ = 1;  // In the current pass.
   Time next_step_time_ = Time::min();
+  Time next_pass_time_ = Time::min();
+  DueEntryQueue due_entries_;
   bool is_full_pass_ = false;  // It ignores the entries' check times.
   bool is_full_pass_due_ = true;
   Time absence_end_{};

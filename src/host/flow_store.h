@@ -56,6 +56,10 @@ class FlowStore {
 
   // A packet sets it to FlowCheckTimes::kAtOnce if it may have advanced the entry's deadline.
   tunnel::CoarseTime& GetCheckTime(FlowIndex index) { return *table_.GetCheckTime(index); }
+  // It is that of the entry's last flow if the entry is free.
+  uint32_t GetShareIndex(FlowIndex index) const {
+    return tunnel::LoadShared(table_.GetSlot(index)->share_index);
+  }
 
   // Adds it if necessary.
   Attachment& GetAttachment(AttachmentKey key);
