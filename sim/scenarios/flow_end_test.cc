@@ -132,7 +132,7 @@ TEST_F(HeldSessionTest, ConnectionThatADeposedOwnerHasServedSurvivesTheLossOfIts
     CollectRawPackets(sim_);
     ASSERT_TRUE(flow_.IsTranslated(Side::kVm, kSegment));
   }
-  ASSERT_EQ(GetState(), "dormant");
+  ASSERT_TRUE(sim_.MakeSessionDormant());
   sim_.cluster().CrashNode(Node::Host(0));
   sim_.network().RemoveRule(cut);
   sim_.cluster().CrashNode(kShardA);

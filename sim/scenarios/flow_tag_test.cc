@@ -109,7 +109,7 @@ TEST(FlowTagTest, ReplyRevivesTheSessionOfAFlowThatOnlyADeposedOwnerHasServed) {
     const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec(protocol));
     const Network::RuleId cut = sim.DeposeUnawareOwner();
     sim.ExpectOutboundTraffic(flow, kShortExpiryTime);
-    ASSERT_EQ(sim.cluster().ListSessions(kShardB, sim.kSlice).at(0).state, "dormant");
+    ASSERT_TRUE(sim.MakeSessionDormant());
     sim.network().RemoveRule(cut);
     sim.RunFor(1s);
     EXPECT_TRUE(sim.AuditFlow(flow));
@@ -124,7 +124,7 @@ TEST(FlowTagTest, NewRuleSparesAOneWayFlowThatOnlyADeposedOwnerHasServed) {
   const Network::RuleId cut = sim.DeposeUnawareOwner();
   AddDenyRule(sim, flow);
   sim.ExpectOutboundTraffic(flow, kShortExpiryTime);
-  ASSERT_EQ(sim.cluster().ListSessions(kShardB, sim.kSlice).at(0).state, "dormant");
+  ASSERT_TRUE(sim.MakeSessionDormant());
   sim.network().RemoveRule(cut);
   sim.RunFor(1s);
   sim.ExpectOutboundTraffic(flow, 1s);

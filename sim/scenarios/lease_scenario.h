@@ -1,5 +1,6 @@
 #pragma once
 
+#include "packet/responses.h"
 #include "sim/scenarios/ownership_scenario.h"
 
 namespace shardnat::sim {
@@ -44,6 +45,25 @@ class LeaseScenario : public OwnershipScenario {
     for (const Time end = now() + duration; now() < end; RunFor(200ms)) {
       ASSERT_TRUE(ProbeFlow(flow, Side::kVm));
     }
+  }
+  // Tells the owner that no host has the flow of its expired session, as a host that has lost its
+  // table does, and as an owner of release 0.7.0 assumes. Returns whether the session is dormant.
+  [[nodiscard]] bool MakeSessionDormant() {
+    const Node owner = GetOwner(kSlice);
+    const slice::SessionInfo session = cluster().ListSessions(owner, kSlice).at(0);
+    cluster().GetWorker(owner).QueueInput([&](Time time) {
+      packet::ResponseBuffer buffer;
+      cluster().GetCore<shard::ShardWorker>(owner).GetSlices().at(kSlice)->slice().HandlePacket(
+          time, packet::Direction::kOutbound,
+          {.vm = session.vm,
+           .tenant = session.flow.tenant,
+           .slice = kSlice,
+           .marks = {.is_previous_closed = true}},
+          packet::BuildReachabilityMessage(packet::IcmpError::kReachabilityAnswer, session.flow,
+                                           kSlice, buffer));
+    });
+    RunFor(1ms);
+    return cluster().ListSessions(owner, kSlice).at(0).state == "dormant";
   }
   // Whether a new flow of host 1, whose home is `slice`, reaches its server.
   bool TryNewFlow(SliceId slice = kSlice) {

@@ -50,7 +50,7 @@ TEST(LongLeaseTest, FlowThatOnlyADeposedOwnerServesKeepsItsPort) {
   const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kUdp));
   const Network::RuleId cut = sim.DeposeUnawareOwner();
   sim.ExpectOutboundTraffic(flow, kShortExpiryTime);
-  EXPECT_EQ(sim.cluster().ListSessions(kShardB, kSlice).at(0).state, "dormant");
+  EXPECT_TRUE(sim.MakeSessionDormant());
 
   // The next owner sees the flow's first packet only after the lease's return.
   sim.network().RemoveRule(cut);
@@ -60,6 +60,29 @@ TEST(LongLeaseTest, FlowThatOnlyADeposedOwnerServesKeepsItsPort) {
   sim.RunFor(flow.expiry_time - 100ms - sim.now());
   sim.ExpectOutboundTraffic(flow, 3s);
   EXPECT_TRUE(sim.AuditFlow(flow));
+}
+
+// The cap is 1. The flow's host is cut from the owner, or only sends to the deposed one.
+TEST(LongLeaseTest, FlowThatOnlyAFormerOwnerServesCountsAgainstTheCapUntilItEnds) {
+  for (const bool does_owner_reach_host : {false, true}) {
+    LeaseScenario sim(MakeLongLeaseOptions());
+    sim.administrator().SetTenantSettings(kTenant, {.session_cap = 1});
+    sim.RunFor(500ms);
+    const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kUdp));
+    const Network::RuleId cut = sim.DeposeUnawareOwner();
+    const Network::RuleId host_cut = sim.CutLinks({Node::Host(0)}, {kShardB, kShardC, kShardD});
+    if (does_owner_reach_host) sim.network().RemoveRule(host_cut);
+    sim.ExpectOutboundTraffic(flow, kShortExpiryTime);
+    const Flow& second = sim.traffic().OpenFlow(sim.MakeFlowSpec(Protocol::kUdp, /*host=*/1));
+    sim.ExpectOutboundTraffic(flow, 400ms);
+    EXPECT_FALSE(second.public_endpoint);
+
+    sim.traffic().AbandonFlow(flow);
+    if (!does_owner_reach_host) sim.network().RemoveRule(host_cut);
+    sim.RunFor(kShortExpiryTime);
+    EXPECT_TRUE(sim.TryNewFlow());
+    sim.network().RemoveRule(cut);
+  }
 }
 
 TEST(LongLeaseTest, DormantSessionLeavesTheCapAndReturnsToItWithoutARefusal) {
@@ -73,6 +96,7 @@ TEST(LongLeaseTest, DormantSessionLeavesTheCapAndReturnsToItWithoutARefusal) {
   const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kUdp));
   const Network::RuleId cut = sim.DeposeUnawareOwner();
   sim.ExpectOutboundTraffic(flow, 4s);
+  ASSERT_TRUE(sim.MakeSessionDormant());
   const Flow& other = sim.traffic().OpenFlow(sim.MakeFlowSpec(Protocol::kTcp, /*host=*/1));
   sim.ExpectOutboundTraffic(flow, 400ms);
   ASSERT_TRUE(other.public_endpoint);

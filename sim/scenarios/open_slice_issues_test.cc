@@ -187,6 +187,7 @@ bool DoesBuddyAloneServeAFlow(bool is_session_dormant) {
   const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kUdp));
   const Network::RuleId cut = sim.DeposeUnawareOwner();
   sim.ExpectOutboundTraffic(flow, kShortExpiryTime);
+  EXPECT_TRUE(sim.MakeSessionDormant());
   sim.network().RemoveRule(cut);
   sim.RunFor(1s);
   if (!is_session_dormant) sim.ExpectOutboundTraffic(flow, 200ms);

@@ -166,6 +166,8 @@ void SlowPath::AnswerQuery(Time now, const AttachedVm& vm, const AgentEvent& eve
   header.hop.slice = event.slice;
   if (const std::optional<FlowSnapshot> entry = flows_.FindEntry(id)) {
     header.SetMarks({.flow_tag = GetAnswerTag(host, flows_.GetAttachment(id.attachment), *entry)});
+  } else {
+    header.SetMarks({.is_previous_closed = true});  // The data path's answer has no tag either.
   }
   batch.AddDatagram(event.shard, SocketIndex::kPrimary, [&](tunnel::Buffer& buffer) {
     tunnel::AppendAttachedDatagram(tunnel::Type::kOutbound, header, key.key, answer, buffer);

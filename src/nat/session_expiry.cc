@@ -58,6 +58,14 @@ Time SessionExpiry::RunTimers(Time now, VmProber& prober) {
                   std::max({clock.ToTime(timers_.GetNextDeadline()), next_step_time_, now}));
 }
 
+void SessionExpiry::HandleFlowEnd(Time now, Session& session, VmProber& prober) {
+  const Tick tick = table_.clock().ToTick(now);
+  if (session.is_expiring && lifetimes_.GetExpiryTick(session) <= tick &&
+      lifetimes_.GetDormancyEndTick(session) > tick) {
+    HandleTimer(now, tick, session, prober, /*has_flow_ended=*/true);
+  }
+}
+
 Time SessionExpiry::SendQueries(Time now, VmProber& prober) {
   const auto send_query = [&](Session& session) {
     logger_.ScheduleCheckpoint(now, session);
@@ -86,7 +94,8 @@ bool SessionExpiry::IsVmDetached(Time now, const Session& session) const {
          detaches_->HasEnded(now, session, tick_start - lifetimes_.GetAge(now, session));
 }
 
-void SessionExpiry::HandleTimer(Time now, Tick tick, Session& session, VmProber& prober) {
+void SessionExpiry::HandleTimer(Time now, Tick tick, Session& session, VmProber& prober,
+                                bool has_flow_ended) {
   const SessionId id = table_.GetId(session);
   tracker_.AdoptIfOutdated(now, session);
   if (session.status != SessionStatus::kLive) return timers_.SetTimer(session, tick + 1);
@@ -120,6 +129,8 @@ void SessionExpiry::HandleTimer(Time now, Tick tick, Session& session, VmProber&
     timers_.SetTimer(session, tick + 1);
   } else if (lifetimes_.GetOverdueExpiryTick(session) > tick) {
     tracker_.ChangeIdleState(now, session, IdleState::kOverdue);
+  } else if (!has_flow_ended && lifetimes_.GetDormancyEndTick(session) > tick) {
+    QueryHost(tick, expiry_tick, session, prober);
   } else {
     DeleteAfterLeases(now, tick, session);
   }
@@ -138,6 +149,16 @@ void SessionExpiry::AnnounceExpiry(Time now, Session& session, VmProber& prober)
 
 bool SessionExpiry::IsBuddyActivityKnown(const Session& session) const {
   return announcement_indexes_.at(table_.GetId(session)) <= reported_index_;
+}
+
+// A former replica may be serving the flow, so the session stays in its tenant's cap until the host
+// denies that. The queries back off, because the host may be dead.
+void SessionExpiry::QueryHost(Tick tick, Tick expiry_tick, Session& session, VmProber& prober) {
+  const Tick retry_tick = tick + std::max(tick - expiry_tick, kMinNoticeTickCount);
+  timers_.SetTimer(session,
+                   lifetimes_.GetNextCheckTick(
+                       tick, std::min(retry_tick, lifetimes_.GetDormancyEndTick(session))));
+  prober.SendReachabilityQuery(session, /*idle_duration=*/0s);
 }
 
 void SessionExpiry::DeleteAfterLeases(Time now, Tick tick, Session& session) {

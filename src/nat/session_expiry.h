@@ -41,16 +41,20 @@ class SessionExpiry {
   void RecordBuddyReport(uint64_t commit_index) { reported_index_ = commit_index; }
   // Does a bounded amount of work and returns the time of the next call.
   Time RunTimers(Time now, VmProber& prober);
-  // Likewise, for the queries that the timers have queued.
+  // The host of `session` has answered a query, and no longer has the flow.
+  void HandleFlowEnd(Time now, Session& session, VmProber& prober);
+  // Like RunTimers(), for the queries that the timers have queued.
   Time SendQueries(Time now, VmProber& prober);
 
  private:
   void AddToBacklog(uint64_t log_index);  // Of an Update.
   bool IsLogBacklogged();
   bool IsVmDetached(Time now, const Session& session) const;
-  void HandleTimer(Time now, Tick tick, Session& session, VmProber& prober);
+  void HandleTimer(Time now, Tick tick, Session& session, VmProber& prober,
+                   bool has_flow_ended = false);
   void AnnounceExpiry(Time now, Session& session, VmProber& prober);
   bool IsBuddyActivityKnown(const Session& session) const;
+  void QueryHost(Tick tick, Tick expiry_tick, Session& session, VmProber& prober);
   void DeleteAfterLeases(Time now, Tick tick, Session& session);
 
   SessionTable& table_;

@@ -105,6 +105,19 @@ void PacketPath::WaitForNumber(Time now, const TransitPacket& packet, nat::Sessi
   wait_limiter_.QueuePacket(now, {WaitCause::kNumberCommit}, packet, log_.AppendBarrier());
 }
 
+void PacketPath::HandleHostAnswer(Time now, const TransitPacket& answer, nat::Session& session) {
+  context_.activity.Add(Activity::kReachabilityQueryAnswered);
+  tracker_.TrackPacket(now, session, answer.view, answer.direction);
+  sessions_.lifetimes().RecordHostOutage(session, packet::GetReachabilityDuration(answer.view));
+  const tunnel::FlowTag tag = answer.header.marks.flow_tag;
+  // Only the agent's direct answer describes the flow's entry.
+  const bool has_no_entry = answer.header.marks.is_previous_closed;
+  if (has_no_entry || (tag != tunnel::kUnknownFlowTag && !MayHaveLiveFlow(session, tag))) {
+    table_.nat().expiry().HandleFlowEnd(now, session, emitter_);
+  }
+  renewal_waits_.HandleHostAnswer(now, tag, session);
+}
+
 void PacketPath::ExecuteVerdict(Time now, PacketVerdict verdict, TransitPacket& packet,
                                 nat::Session* session) {
   const auto get_session = [session]() -> nat::Session& {
@@ -128,11 +141,7 @@ void PacketPath::ExecuteVerdict(Time now, PacketVerdict verdict, TransitPacket& 
       return close_notices_.ApplyNotice(now, packet.header.vm, ReadCloseNotice(packet).value(),
                                         session);
     case PacketVerdict::kRecordHostOutage:
-      tracker_.TrackPacket(now, get_session(), packet.view, packet.direction);
-      sessions_.lifetimes().RecordHostOutage(get_session(),
-                                             packet::GetReachabilityDuration(packet.view));
-      renewal_waits_.HandleHostAnswer(now, packet.header.marks.flow_tag, get_session());
-      return context_.activity.Add(Activity::kReachabilityQueryAnswered);
+      return HandleHostAnswer(now, packet, get_session());
     case PacketVerdict::kAnswerExpiredTtl:
       return emitter_.AnswerExpiredTtl(now, packet);
     case PacketVerdict::kWaitForHost:

@@ -2,6 +2,13 @@
 
 namespace shardnat::slice {
 
+bool MayHaveLiveFlow(const nat::Session& session, tunnel::FlowTag tag) {
+  if (tag == tunnel::kUnknownFlowTag) return false;
+  // A tuple's next connection would have ended the session with its SYN.
+  return tag == session.GetFlowTag() ||
+         (session.protocol == packet::Protocol::kTcp && tag != tunnel::kExpiredFlowTag);
+}
+
 void RenewalWaits::QueueForRenewal(Time now, const TransitPacket& packet, nat::Session& session) {
   const QueueKey key{WaitCause::kRenewalCommit, table_.sessions().GetId(session)};
   const bool is_first = queues_.GetCount(key) == 0;
@@ -16,15 +23,15 @@ void RenewalWaits::QueueForRenewal(Time now, const TransitPacket& packet, nat::S
 
 void RenewalWaits::HandleHostAnswer(Time now, tunnel::FlowTag tag, nat::Session& session) {
   const QueueKey key{WaitCause::kSessionCommit, table_.sessions().GetId(session)};
-  // A tuple's next connection would have ended the session with its SYN.
-  const bool is_same_flow =
-      tag == session.GetFlowTag() || session.protocol == packet::Protocol::kTcp;
-  if (tag == tunnel::kUnknownFlowTag || !is_same_flow || queues_.GetCount(key) == 0) return;
+  const bool is_live = MayHaveLiveFlow(session, tag);
+  const bool has_expired =
+      tag == tunnel::kExpiredFlowTag && session.protocol == packet::Protocol::kTcp;
+  if ((!is_live && !has_expired) || queues_.GetCount(key) == 0) return;
   if (session.idle_state == nat::IdleState::kDormant) {
-    if (tag == tunnel::kExpiredFlowTag && tag != session.GetFlowTag()) {
-      table_.nat().logger().EndSession(now, session, nat::EndReason::kIdleTimeout);
-    } else {
+    if (is_live) {
       table_.nat().tracker().StartRenewal(now, session);
+    } else {
+      table_.nat().logger().EndSession(now, session, nat::EndReason::kIdleTimeout);
     }
   }
   queues_.ReleaseAllPackets(now, key, [this](Time release_time, TransitPacket& packet) {

@@ -7,6 +7,9 @@
 
 namespace shardnat::slice {
 
+// Whether a host that answers a query with `tag` may still have the flow of `session`.
+bool MayHaveLiveFlow(const nat::Session& session, tunnel::FlowTag tag);
+
 // The packets that renew overdue sessions, and wait until the buddy knows that. See nat::IdleState.
 class RenewalWaits {
  public:

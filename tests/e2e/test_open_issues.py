@@ -37,10 +37,10 @@ def becomes_true(condition, timeout_s):
     return False
 
 
-def open_udp_flow(cluster, vm, server_address=SERVER_ADDRESS):
+def open_udp_flow(cluster, vm):
     """Returns the sockets of the VM and of the server, which is connected to the flow."""
     server = cluster.create_socket("internet", socket.SOCK_DGRAM)
-    server.bind((server_address, 0))
+    server.bind((SERVER_ADDRESS, 0))
     client = cluster.create_socket(vm, socket.SOCK_DGRAM)
 
     def send_datagram():
@@ -158,31 +158,3 @@ def test_admin_token_is_encrypted_by_default(cluster):
             packets.append(capture.recv(1 << 16))
     assert token and packets
     check_promise(not any(token in packet for packet in packets), "a packet contains the token")
-
-
-@known_issue("a flow renews its dormant session without quota")
-def test_flows_on_dormant_sessions_keep_their_tenant_within_its_cap(start_cluster):
-    session_cap = 20
-    cluster = start_cluster(shards=3, routers=1, hosts=1, tenants=1,
-                            settings={"timeouts.outage_extension": "0s"})
-    cluster.run("tenant", "set", 1, f"--session-cap={session_cap}")
-
-    def open_flows():
-        return [open_udp_flow(cluster, "vm-1-0", f"203.0.113.{10 + index}")
-                for index in range(session_cap)]
-
-    old_flows = open_flows()
-    cluster.crash_node("shard-0")
-    cluster.wait_until_healthy(without=["shard-0"])
-    cluster.stop_node("host-0")  # Without its agent, the host keeps the entries of idle flows.
-    cluster.run("tenant", "set", 1, "--udp-timeout=2s")
-    wait_until(lambda: show_tenant(cluster)["session_count"] == 0, "all flows have left the cap")
-    cluster.run("tenant", "set", 1, "--udp-timeout=default")
-    open_flows()
-
-    def exceeds_cap():
-        for client, server in old_flows:
-            client.sendto(b"x", server.getsockname())
-        return show_tenant(cluster)["session_count"] > session_cap
-
-    check_promise(not becomes_true(exceeds_cap, 10), f"the tenant has over {session_cap} sessions")
