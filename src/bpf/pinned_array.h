@@ -12,6 +12,10 @@ namespace shardnat::bpf {
 // The descriptor keeps the map after its pin is deleted.
 absl::StatusOr<os::FileDescriptor> OpenPinnedMap(const std::filesystem::path& path);
 
+// Maps the array of at least `size` bytes that is pinned at `path`, for the rest of the process.
+// Creates it, with zeros, unless it exists.
+absl::StatusOr<MutableBytes> MapPinnedMemory(const std::filesystem::path& path, size_t size);
+
 // Calls `visit` with each entry of the SHARDNAT_BPF_ARRAY `map`, whatever its layout.
 absl::Status VisitArray(const os::FileDescriptor& map,
                         absl::FunctionRef<void(uint32_t index, MutableBytes entry)> visit);

@@ -68,6 +68,31 @@ TEST(EventQueueTest, ReusedGroupsKeepTheOrder) {
   EXPECT_EQ(queue.GetDroppedCount(), 0);
 }
 
+TEST(EventQueueTest, NextQueueInTheSameMemoryHasTheUnreadEvents) {
+  constexpr size_t kCapacity = 1 << 14;
+  const ClockConverter clock;
+  nat::Arena arena;
+  const MutableBytes memory =
+      arena.AllocateArray<uint8_t>(EventQueue::GetMemorySize(kCapacity, kRecordSize));
+  Random random(1);
+  int64_t pushed_count = 0;
+  int64_t popped_count = 0;
+  for (int round = 0; round < 50; ++round) {
+    EventQueue queue(kCapacity, kRecordSize, clock, /*is_exporting=*/false, memory);
+    ASSERT_EQ(queue.GetEntryCount(), pushed_count - popped_count);
+    for (const size_t count = random.DrawBelow(12'000); queue.GetEntryCount() < count;)
+      queue.ReportFlowEvent(Time(++pushed_count * 1s), {});
+    for (size_t count = random.DrawBelow(queue.GetEntryCount() + 1); count > 0; --count) {
+      const Bytes entry = queue.PeekEntries(1);
+      ASSERT_EQ(GetTime(DecodeRecord(entry.last(kRecordSize)).value()),
+                WallTime(++popped_count * 1s));
+      queue.PopEntries(entry);
+    }
+  }
+  std::ranges::fill(memory, 0x7f);
+  EXPECT_EQ(EventQueue(kCapacity, kRecordSize, clock, false, memory).GetEntryCount(), 0);
+}
+
 TEST(EventQueueTest, SteadyRateCausesNoPageFault) {
   const ClockConverter clock;
   EventQueue queue(1 << 18, kRecordSize, clock);

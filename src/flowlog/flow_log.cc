@@ -26,6 +26,8 @@ constexpr std::string_view kReplacementFileName = "replacement-time";
 // directory is not new.
 constexpr std::string_view kUnusedFileName = "unused";
 
+bool IsUnlogged(Bytes entries) { return (entries[0] & EventQueue::kUnloggedFlag) != 0; }
+
 absl::StatusOr<WallTime> ReadReplacementTime(const std::filesystem::path& directory) {
   const absl::StatusOr<std::string> text = os::ReadFile(directory / kReplacementFileName);
   if (absl::IsNotFound(text.status())) return WallTime();
@@ -37,7 +39,8 @@ absl::StatusOr<WallTime> ReadReplacementTime(const std::filesystem::path& direct
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<FlowLog>> FlowLog::Start(const Settings& settings, ShardId shard,
-                                                        int worker_count, EventSink& events) {
+                                                        int worker_count, EventSink& events,
+                                                        const MemoryProvider& provide_memory) {
   std::unique_ptr<FlowLog> log(new FlowLog(settings, shard, events));
   if (!settings.directory.empty()) {
     ASSIGN_OR_RETURN(log->directory_, LogDirectory::Open(settings));
@@ -50,9 +53,17 @@ absl::StatusOr<std::unique_ptr<FlowLog>> FlowLog::Start(const Settings& settings
 
   const size_t capacity =
       std::max(std::bit_floor(kTotalQueueCapacity / worker_count), kMinQueueCapacity);
+  const size_t record_size = GetRecordSize(settings.log_destinations);
   for (int index = 0; index < worker_count; ++index) {
-    log->queues_.push_back(std::make_unique<EventQueue>(
-        capacity, GetRecordSize(settings.log_destinations), log->clock_));
+    // The name has the layout, with a version.
+    const std::string name = fmt::format("v1-{}x{}-{}", capacity, record_size, index);
+    MutableBytes memory;
+    if (provide_memory) {
+      ASSIGN_OR_RETURN(memory,
+                       provide_memory(name, EventQueue::GetMemorySize(capacity, record_size)));
+    }
+    log->queues_.push_back(std::make_unique<EventQueue>(capacity, record_size, log->clock_,
+                                                        log->ipfix_socket_.has_value(), memory));
   }
   log->thread_ =
       std::jthread([self = log.get()](const std::stop_token& token) { self->RunThread(token); });
@@ -131,21 +142,23 @@ size_t FlowLog::ProcessBatch(EventQueue& queue) {
   const size_t entry_size = kEntryNumberSize + GetRecordSize(settings_.log_destinations);
   const size_t byte_count = std::min(queue.GetEntryCount(), kBatchSize) * entry_size;
   for (size_t remaining_size = byte_count; remaining_size > 0;) {
-    const MutableBytes entries = queue.PeekEntries(remaining_size / entry_size);
+    MutableBytes entries = queue.PeekEntries(remaining_size / entry_size);
     const size_t binding_count = PrepareEntries(entries);
     if (!exported_records_.empty()) ExportRecords();
-    if (directory_) WriteEntries(entries, binding_count);
+    if (directory_ && !IsUnlogged(entries)) WriteEntries(entries, binding_count);
     queue.PopEntries(entries);
     remaining_size -= entries.size();
   }
   return byte_count;
 }
 
-size_t FlowLog::PrepareEntries(MutableBytes entries) {
+size_t FlowLog::PrepareEntries(MutableBytes& all_entries) {
   const size_t record_size = GetRecordSize(settings_.log_destinations);
   exported_records_.clear();
   size_t binding_count = 0;
-  for (; !entries.empty(); entries = entries.subspan(kEntryNumberSize + record_size)) {
+  MutableBytes entries = all_entries;
+  for (; !entries.empty() && IsUnlogged(entries) == IsUnlogged(all_entries);
+       entries = entries.subspan(kEntryNumberSize + record_size)) {
     const MutableBytes record = entries.subspan(kEntryNumberSize, record_size);
     if (IsCoverage(record)) {
       auto coverage = std::get<CoverageRecord>(DecodeRecord(record).value());
@@ -155,13 +168,12 @@ size_t FlowLog::PrepareEntries(MutableBytes entries) {
       continue;
     }
     ++binding_count;
-    if (const bool is_owner = entries[0] != 0; ipfix_socket_ && is_owner) {
+    if (ipfix_socket_ && (entries[0] & EventQueue::kOwnerFlag) != 0) {
       const auto binding = std::get<BindingRecord>(DecodeRecord(record).value());
-      if (binding.kind == EventKind::kCreated || IsPortRelease(binding.kind)) {
-        exported_records_.push_back(binding);
-      }
+      if (IsExported(binding.kind)) exported_records_.push_back(binding);
     }
   }
+  all_entries = all_entries.first(all_entries.size() - entries.size());
   return binding_count;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -32,10 +33,16 @@ struct FlowLogStatus {
 // and exports them, so that a slow or full disk loses records but never blocks a worker.
 class FlowLog {
  public:
+  // Returns `size` bytes that outlive the process, or none. They are zeros, unless the previous
+  // process has used the same `name`.
+  using MemoryProvider =
+      std::function<absl::StatusOr<MutableBytes>(const std::string& name, size_t size)>;
+
   // `settings` must be valid. `events` is called from the log's thread when the disk fails or
-  // recovers, and must outlive the log.
-  static absl::StatusOr<std::unique_ptr<FlowLog>> Start(const Settings& settings, ShardId shard,
-                                                        int worker_count, EventSink& events);
+  // recovers, and must outlive the log. It first writes what a killed process has left queued.
+  static absl::StatusOr<std::unique_ptr<FlowLog>> Start(
+      const Settings& settings, ShardId shard, int worker_count, EventSink& events,
+      const MemoryProvider& provide_memory = nullptr);
   // Writes what is queued. The workers must have stopped.
   ~FlowLog() = default;
 
@@ -64,8 +71,9 @@ class FlowLog {
   void RunThread(const std::stop_token& stop_token);
   // Returns the number of bytes that it has taken from `queue`.
   size_t ProcessBatch(EventQueue& queue);
-  // Completes the coverage records and fills `exported_records_`. Returns the number of bindings.
-  size_t PrepareEntries(MutableBytes entries);
+  // Shortens `all_entries` to those with the first one's EventQueue::kUnloggedFlag. Completes their
+  // coverage records and fills `exported_records_`. Returns the number of bindings.
+  size_t PrepareEntries(MutableBytes& all_entries);
   void WriteEntries(MutableBytes entries, size_t binding_count);
   void ExportRecords();
   void ReportDiskStatus(const absl::Status& status);

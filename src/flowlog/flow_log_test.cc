@@ -93,6 +93,19 @@ TEST_F(FlowLogTest, ExportsOnlyOwnersCreationsAndDeletions) {
   EXPECT_EQ(log_->GetStatus().exported_record_count, 1);
 }
 
+TEST_F(FlowLogTest, RepeatedExportIsNotLogged) {
+  const auto collector = io::UdpSocket::Open({Ipv4Address::FromOctets(127, 0, 0, 1), 0}).value();
+  StartLog({.directory = directory_.GetPath(), .ipfix_collector = collector.GetLocalEndpoint()});
+  ReportBinding(1);
+  log_->GetSink(1)->ExportFlowEvent(os::ReadClock(), {.public_endpoint = {kPrefix.base, 2}});
+  ReportBinding(3);
+  ASSERT_TRUE(WaitUntil([&] { return log_->GetStatus().exported_record_count == 3; }));
+  StopWithCoverage();
+  EXPECT_EQ(GetVerdict(1), Verdict::kBound);
+  EXPECT_EQ(GetVerdict(2), Verdict::kUnbound);
+  EXPECT_EQ(GetVerdict(3), Verdict::kBound);
+}
+
 TEST_F(FlowLogTest, RestartWithoutSegmentsIsALossOnlyAfterARecord) {
   const auto restart_and_get_loss_time = [&](bool has_predecessor) {
     log_.reset();

@@ -50,6 +50,9 @@ constexpr bool IsSessionEnd(FlowEvent::Kind kind) {
 constexpr bool IsPortRelease(FlowEvent::Kind kind) {
   return kind == FlowEvent::Kind::kDeleted || kind == FlowEvent::Kind::kReleased;
 }
+constexpr bool IsExported(FlowEvent::Kind kind) {
+  return kind == FlowEvent::Kind::kCreated || IsPortRelease(kind);
+}
 
 // States for which period one table's events are complete. Only a replica with a lease reports it.
 struct Coverage {
@@ -72,6 +75,10 @@ class FlowEventSink {
 
   virtual int64_t ToUnixMilliseconds(Time time) const = 0;
   virtual void ReportFlowEvent(Time now, const FlowEvent& event) = 0;
+  // Whether it sends an owner's kCreated events and ports' releases to a collector.
+  virtual bool IsExporting() const { return false; }
+  // Sends such an event of any replica, without logging it.
+  virtual void ExportFlowEvent(Time /*now*/, const FlowEvent& /*event*/) {}
   virtual void ReportCoverage(Time now, const Coverage& coverage) = 0;
 };
 

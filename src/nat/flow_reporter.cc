@@ -1,12 +1,15 @@
 #include "nat/flow_reporter.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace shardnat::nat {
 namespace {
 
 constexpr SessionId kActiveReportBatchSize = 256;
 constexpr Duration kActiveReportBatchInterval = 10ms;
+// An owner exports an event after about 50 ms.
+constexpr Duration kMaxExportDelay = 500ms;
 
 }  // namespace
 
@@ -15,6 +18,7 @@ FlowReporter::FlowReporter(const SessionStore& store, const SessionLifetimes& li
     : store_(store),
       lifetimes_(lifetimes),
       sink_(sink),
+      is_exporting_(sink != nullptr && sink->IsExporting()),
       next_active_report_time_(sink == nullptr ? kNever : now + kActiveReportInterval),
       coverages_{{prefix, now, kNever}},
       next_coverage_report_time_(sink == nullptr ? kNever : now) {}
@@ -39,7 +43,26 @@ void FlowReporter::ReportEvent(Time now, FlowEvent::Kind kind, const Session& se
   if (sink_ == nullptr) return;
   const FlowEvent event = MakeEvent(now, kind, session, is_owner);
   if (!release_numbers_.empty()) SettleRelease(event);
-  sink_->ReportFlowEvent(now, event);
+  SendEvent(now, event);
+}
+
+void FlowReporter::SendEvent(Time time, const FlowEvent& event) {
+  sink_->ReportFlowEvent(time, event);
+  if (!is_exporting_ || event.is_owner || !IsExported(event.kind)) return;
+  unexported_events_.emplace_back(time, event);
+  while (unexported_events_.front().first < time - kMaxExportDelay) unexported_events_.pop_front();
+}
+
+void FlowReporter::ExportCreation(Time now, const Session& session) {
+  if (!is_exporting_) return;
+  const FlowEvent event = MakeEvent(now, FlowEvent::Kind::kCreated, session, /*is_owner=*/true);
+  sink_->ExportFlowEvent(now - lifetimes_.GetAge(now, session), event);
+}
+
+void FlowReporter::StartOwning(bool is_takeover) {
+  for (const auto& [time, event] : std::exchange(unexported_events_, {})) {
+    if (is_takeover) sink_->ExportFlowEvent(time, event);
+  }
 }
 
 void FlowReporter::ReportEnd(Time now, FlowEvent::Kind kind, const Session& session, bool is_owner,
@@ -58,7 +81,7 @@ void FlowReporter::ReportRevival(Time now, const Session& session, bool is_owner
 }
 
 void FlowReporter::ReportAtCommit(Time now, const FlowEvent& event, uint64_t position) {
-  if (position == 0) return sink_->ReportFlowEvent(now, event);
+  if (position == 0) return SendEvent(now, event);
   if (IsPortRelease(event.kind)) {
     ShrinkIfSparse(release_numbers_);
     release_numbers_.emplace(event.public_endpoint, first_event_number_ + deferred_events_.size());
@@ -87,7 +110,7 @@ void FlowReporter::HandleCommit(uint64_t position) {
   }
   while (!deferred_events_.empty() && deferred_events_.front().position <= position) {
     if (const DeferredEvent& deferred = deferred_events_.front(); !deferred.is_revoked) {
-      sink_->ReportFlowEvent(deferred.time, deferred.event);
+      SendEvent(deferred.time, deferred.event);
     }
     deferred_events_.pop_front();
     ++first_event_number_;

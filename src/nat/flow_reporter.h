@@ -35,6 +35,10 @@ class FlowReporter {
                  EndReason reason, std::optional<EndStamp> stamp, uint64_t position);
   // The next connection of the ended `session` has started.
   void ReportRevival(Time now, const Session& session, bool is_owner, uint64_t position);
+  // For a session whose Create this replica has repeated, because no owner may have committed it.
+  void ExportCreation(Time now, const Session& session);
+  // After a takeover, exports the last events, which the former owner may not have.
+  void StartOwning(bool is_takeover);
   // Reports the events of the records up to `position`.
   void HandleCommit(uint64_t position);
   // The positions are those of a log that has ended. A commit in the next log includes them.
@@ -51,6 +55,7 @@ class FlowReporter {
   };
 
   FlowEvent MakeEvent(Time now, FlowEvent::Kind kind, const Session& session, bool is_owner) const;
+  void SendEvent(Time time, const FlowEvent& event);
   void ReportAtCommit(Time now, const FlowEvent& event, uint64_t position);
   // Reports or discards the release of the endpoint that `next_event` binds.
   void SettleRelease(const FlowEvent& next_event);
@@ -59,6 +64,8 @@ class FlowReporter {
   const SessionStore& store_;
   const SessionLifetimes& lifetimes_;
   FlowEventSink* sink_;
+  const bool is_exporting_;
+  std::deque<std::pair<Time, FlowEvent>> unexported_events_;  // The last ones, as a follower.
   Time next_active_report_time_;
   SessionId next_active_report_id_ = 1;
   std::vector<Coverage> coverages_;  // One for each prefix.

@@ -1,6 +1,7 @@
 #include "nat/flow_reporter.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <map>
@@ -26,10 +27,15 @@ class RecordingSink : public FlowEventSink {
     kinds.push_back(event.kind);
     events.push_back(event);
   }
+  bool IsExporting() const override { return true; }
+  void ExportFlowEvent(Time /*now*/, const FlowEvent& event) override {
+    exported_kinds.push_back(event.kind);
+  }
   void ReportCoverage(Time /*now*/, const Coverage& /*coverage*/) override {}
 
   std::vector<FlowEvent::Kind> kinds;
   std::vector<FlowEvent> events;
+  std::vector<FlowEvent::Kind> exported_kinds;
 
  private:
   Duration offset_;
@@ -95,6 +101,30 @@ TEST_F(FlowReporterTest, AppliedDeleteIsLoggedAfterATakeover) {
   ApplyLastRecord();
   buddy_.StartOwning(now_, Inheritance::kRecent);
   EXPECT_THAT(buddy_sink_.kinds, ElementsAre(kCreated, kDeleted));
+}
+
+TEST_F(FlowReporterTest, OnlyATakeoverExportsTheBuddysLastEvents) {
+  owner_.logger().Create(now_, MakeExampleFlow(2), VmId{1});
+  CommitLastRecord();
+  owner_.logger().Delete(now_, *session_);
+  ApplyLastRecord();
+  buddy_.StartOwning(now_ += 1min, Inheritance::kRecent);
+  FlowReporter handoff_reporter = buddy_.table().flow_reporter();
+  handoff_reporter.StartOwning(/*is_takeover=*/false);
+  EXPECT_THAT(buddy_sink_.exported_kinds, ElementsAre());
+  buddy_.table().flow_reporter().StartOwning(/*is_takeover=*/true);
+  EXPECT_THAT(buddy_sink_.exported_kinds, ElementsAre(kCreated, kDeleted));
+}
+
+// A known issue: see journal/bug-history-hides-missing-logs.md.
+TEST_F(FlowReporterTest, NewBuddyLogsAnEndThatPrecedesItsSession) {
+  RecordingSink sink(0s);
+  TestReplica new_buddy(kSettings, 32, now_, &sink);
+  owner_.logger().Delete(now_, *session_);
+  ASSERT_TRUE(new_buddy.applier().ApplyRecord(now_, owner_.unsent_records.back()).ok());
+  owner_.CommitLog(now_);
+  ASSERT_THAT(owner_sink_.kinds, ElementsAre(kCreated, kDeleted));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(sink.kinds, ElementsAre(kDeleted)), "sink.kinds");
 }
 
 TEST_F(FlowReporterTest, RevokedDeleteEndsTheSessionButReleasesNoPort) {

@@ -264,6 +264,8 @@ void SessionLogger::CommitCreates(Time now, uint64_t commit_index) {
 void SessionLogger::CommitCreate(Time now, Session& session) {
   if (session.status == SessionStatus::kDeleting) return;
   const bool is_new = session.status == SessionStatus::kPending;
+  if (session.status == SessionStatus::kUnconfirmed)
+    table_.flow_reporter().ExportCreation(now, session);
   session.status = SessionStatus::kLive;
   table_.PublishSession(session);
   table_.ReportFlowEvent(now, is_new ? FlowEvent::Kind::kCreated : FlowEvent::Kind::kActive,

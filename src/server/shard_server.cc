@@ -78,6 +78,12 @@ shard::ShardConfig BlockAddresses(shard::ShardConfig config,
   return config;
 }
 
+void RecordLogStart(const flowlog::FlowLog& log, bool has_predecessor, EventSink& events) {
+  if (const absl::Status status = log.RecordRegistration(has_predecessor); !status.ok()) {
+    events.ReportEvent({Event::Severity::kError, "flow_log_failed", status.ToString()});
+  }
+}
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<ShardServer>> ShardServer::Start(const config::Source& source) {
@@ -98,12 +104,14 @@ absl::Status ShardServer::StartWorkers() {
   for (int index = 0; index < config.node.worker_count; ++index) {
     RETURN_IF_ERROR(AddWorker(kSocketsPerWorker).status());
   }
-  ASSIGN_OR_RETURN(flow_log_, flowlog::FlowLog::Start(config.flow_log, config.core.id,
-                                                      GetWorkerCount(), GetEventSink()));
+  table_directory_ = OpenTableDirectory(config.node, GetEventSink());
+  ASSIGN_OR_RETURN(flow_log_,
+                   flowlog::FlowLog::Start(
+                       config.flow_log, config.core.id, GetWorkerCount(), GetEventSink(),
+                       std::bind_front(&TableDirectory::MapQueueMemory, table_directory_.get())));
   ASSIGN_OR_RETURN(prefix_history_, PrefixHistory::Load(config.flow_log.directory));
   core_config_ = config.core;
   ASSIGN_OR_RETURN(local_addresses_, io::ListLocalAddresses());
-  table_directory_ = OpenTableDirectory(config.node, GetEventSink());
   ASSIGN_OR_RETURN(etcd_, etcd::Client::Create(config.etcd, &GetEventSink()));
   etcd_->StartWatch([](const store::ClusterStatePointer&) {});
   auto fast_path = GetWorker(0).RunOnIdleCpu(config.node.process, [&] {
@@ -298,6 +306,7 @@ absl::Status ShardServer::WaitUntilUnneeded(const shard::SavedShard& saved) {
 
 store::ClusterStatePointer ShardServer::ResumeIncarnation(const shard::SavedShard& saved) {
   table_directory_->WatchForCrash();
+  RecordLogStart(*flow_log_, /*has_predecessor=*/true, GetEventSink());
   resumption_time_ = os::ReadClock();
   identity_.incarnation = saved.identity.incarnation;
   identity_.restart_count = saved.identity.restart_count + 1;
@@ -423,12 +432,7 @@ absl::StatusOr<store::ClusterStatePointer> ShardServer::RegisterIncarnation() {
   while (true) {
     absl::StatusOr<store::ClusterStatePointer> state = attempt_registration();
     identity_.incarnation = registration.incarnation;
-    if (state.ok()) {
-      if (const absl::Status status = flow_log_->RecordRegistration(has_predecessor == true);
-          !status.ok()) {
-        GetEventSink().ReportEvent({Event::Severity::kError, "flow_log_failed", status.ToString()});
-      }
-    }
+    if (state.ok()) RecordLogStart(*flow_log_, has_predecessor == true, GetEventSink());
     if (state.ok() || IsPermanent(state.status())) return state;
     GetEventSink().ReportEvent(
         {Event::Severity::kWarning, "waiting_for_etcd", std::string(state.status().message())});

@@ -19,6 +19,7 @@ namespace fs = std::filesystem;
 
 // A BPF file system has no regular files, so each marker is an empty directory.
 constexpr std::string_view kTablePrefix = "tables-";
+constexpr std::string_view kQueuePrefix = "queue-";
 constexpr std::string_view kCompleteMarker = "complete";
 constexpr std::array<std::string_view, 2> kCrashMarkers = {"first-crash", "second-crash"};
 
@@ -116,7 +117,21 @@ absl::Status TableDirectory::ReplacePreviousTables() {
   if (directory_.empty()) return absl::OkStatus();
   RETURN_IF_ERROR(os::CreateDirectories(GetNewPath() / kCompleteMarker));
   previous_arrays_.clear();
+  std::error_code ignored_error;
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory_, ignored_error)) {
+    const fs::path& path = entry.path();
+    if (path.filename().native().starts_with(kQueuePrefix) && !queue_paths_.contains(path)) {
+      fs::remove(path, ignored_error);
+    }
+  }
   return KeepOnlyTables(previous_number_ + 1);
+}
+
+absl::StatusOr<MutableBytes> TableDirectory::MapQueueMemory(const std::string& name, size_t size) {
+  if (directory_.empty()) return MutableBytes();
+  const fs::path path = directory_ / fmt::format("{}{}", kQueuePrefix, name);
+  queue_paths_.insert(path);
+  return bpf::MapPinnedMemory(path, size);
 }
 
 bool TableDirectory::TakeRepeatedCrash() {

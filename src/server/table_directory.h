@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "absl/status/statusor.h"
 #include "bpf/chunked_array.h"
@@ -33,6 +34,7 @@ class TableDirectory {
   // valid until ReplacePreviousTables().
   absl::StatusOr<std::optional<shard::SavedShard>> ReadPreviousTables();
   // Call it when the new tables are complete, and before any other node learns of a change in them.
+  // It also deletes the queues that this process has not mapped.
   absl::Status ReplacePreviousTables();
 
   // Ends the leases of the previous process's XDP program, which may remain on another interface.
@@ -43,6 +45,9 @@ class TableDirectory {
   std::vector<fastpath::VmUsage> TakePreviousUsage();
   // Likewise, and moves to `tables` the refusals that the program has counted.
   absl::Status MovePreviousRefusals(const fastpath::TableSet& tables);
+
+  // See flowlog::FlowLog::MemoryProvider. Returns no bytes if this directory stores nothing.
+  absl::StatusOr<MutableBytes> MapQueueMemory(const std::string& name, size_t size);
 
   // Whether two processes in a row have crashed soon after they read their tables. It also starts a
   // new count, so that the next process tries again.
@@ -61,6 +66,7 @@ class TableDirectory {
   absl::Status KeepOnlyTables(uint64_t number) const;
 
   const std::filesystem::path directory_;
+  std::set<std::filesystem::path> queue_paths_;
   uint64_t previous_number_ = 0;  // 0 if there are none.
   std::vector<std::unique_ptr<bpf::PinnedChunks>> previous_arrays_;
   std::unique_ptr<bpf::PinnedChunks> previous_vms_;

@@ -41,6 +41,7 @@ Ownership::Ownership(Time now, Epoch epoch, replication::OwnershipCause cause,
       overflow_(context, epoch, table, log, address_policy_) {
   table.StartOwning(now, GetInheritance(cause, log, context.settings), context.confirmation_timeout,
                     log, *this);
+  table.sessions().flow_reporter().StartOwning(cause == replication::OwnershipCause::kTakeover);
   if (cause == replication::OwnershipCause::kReset) {
     table.closure().Close(now, epoch, log);
     table.referrals().MarkLost(log);

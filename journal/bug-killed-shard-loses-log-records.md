@@ -1,0 +1,19 @@
+# A killed shard lost its last log records
+
+**Found by** a model tester who checked clients' records against `session history`.
+
+**How it showed.** After SIGKILL of all shards, which is the documented step for a new protocol, the sessions that had ended in the last 50 ms were in no list, with exit code 0. After one shard's kill they were missing whenever another shard was down.
+
+**Cause.** A worker's events wait up to 50 ms in a queue, which died with the process, while the session had already left the pinned table.
+
+**Fix.** The queue is a pinned BPF array, and the next process continues it. It omits the coverage records that it inherits, because only the previous process knew whether its writes had failed.
+
+**Rejected.** Only reporting the gap. Every upgrade of the protocol would make the history incomplete until that time has left the retention, also in an idle cluster.
+A mapped file in the log's directory would make a worker wait for a stalled disk.
+
+**Cost.** 12 to 14 MB for each shard, and more above 8 workers, are always resident. Before, the queue took memory only for its backlog. A change of the number of workers or of `flow_log.log_destinations` discards what a killed process has queued.
+
+**Open.** A power loss takes what the page cache held, up to about 30 s, and a killed buddy loses the ends whose commit it had not yet heard of. The history misses that while the other log is missing too.
+A gap for each unfinished segment would show both, but would also fail the history after every kill. `test_history_notices_records_that_a_power_loss_took` is expected to fail.
+
+**Tests.** `test_history_has_the_sessions_that_ended_just_before_all_shards_were_killed`, `EventQueueTest.NextQueueInTheSameMemoryHasTheUnreadEvents`.
