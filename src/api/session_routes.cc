@@ -139,6 +139,9 @@ std::vector<Route> ListSessionRoutes() {
   static const Schema kDeletion = {
       "SessionDeletion",
       {{"deleted_count", Type::kInteger, "The sessions that this call has ended."},
+       {"is_lower_bound", Type::kBoolean,
+        "A request to a shard was repeated, so deleted_count may be too low. Absent if false.",
+        kOptional},
        {"unconfirmed_count", Type::kInteger,
         "The matching sessions that an unreachable former replica may still translate, until its "
         "lease ends or is returned. Absent if there are none.",

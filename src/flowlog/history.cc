@@ -231,6 +231,16 @@ absl::StatusOr<HistoryScan> ScanHistory(const std::filesystem::path& directory,
   return scan;
 }
 
+std::map<std::string, WallTime> ListRemovalTimes(const store::ClusterState& state) {
+  std::map<std::string, WallTime> times;
+  for (const auto& [id, intent] : state.intents) {
+    if (intent.membership != store::Membership::kRemoved) continue;
+    // The generation is the time of the intent's last change.
+    times[ToString(id)] = FromUnixMilliseconds(static_cast<int64_t>(intent.generation));
+  }
+  return times;
+}
+
 HistoryPage MergeScans(std::span<const HistoryScan> scans, const HistoryRequest& request) {
   Position page_end = {WallTime::max(), {}};
   WallTime last_match_time = request.cursor.last_match_time;

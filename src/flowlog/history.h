@@ -4,13 +4,16 @@
 
 #include <compare>
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "absl/status/statusor.h"
 #include "flowlog/block_range_cache.h"
 #include "flowlog/record.h"
+#include "store/cluster_state.h"
 
 namespace shardnat::flowlog {
 
@@ -57,12 +60,16 @@ struct HistoryScan {
   // The log lacks records before this time that may belong to this page: it has lost them, or it
   // has replaced another log. The Unix epoch if it lacks none.
   WallTime loss_time;
+  // By name, when the removed shards were removed. For a reader without etcd.
+  std::map<std::string, WallTime> removal_times;
 };
 
 // Returns the first `request.limit` deletions from the cursor on. Reads a bounded number of
 // segments.
 absl::StatusOr<HistoryScan> ScanHistory(const std::filesystem::path& directory,
                                         const HistoryRequest& request, BlockRangeCache& cache);
+
+std::map<std::string, WallTime> ListRemovalTimes(const store::ClusterState& state);
 
 struct HistoryPage {
   std::vector<BindingRecord> sessions;  // May be empty before the last page.

@@ -54,7 +54,11 @@ nlohmann::json ToJson(const HistoryScan& scan) {
     EncodeBinding(deletion.time, deletion.start_time, deletion, bytes);
     records += AsStringView(bytes);
   }
+  std::map<std::string, int64_t> removal_times;
+  for (const auto& [shard, time] : scan.removal_times)
+    removal_times[shard] = ToUnixMilliseconds(time);
   return {{"deletions", absl::Base64Escape(records)},
+          {"removal_times", removal_times},
           {"complete_end", ToUnixMilliseconds(scan.complete_end)},
           {"complete_end_endpoint", ToNumbers(scan.complete_end_endpoint)},
           {"retention_start", ToUnixMilliseconds(scan.retention_start)},
@@ -74,6 +78,9 @@ absl::StatusOr<HistoryScan> ParseHistoryScan(const nlohmann::json& json) try {
                       json.value("needs_margin", true),
                       FromUnixMilliseconds(json.value("retention_start", int64_t{0})),
                       FromUnixMilliseconds(json.value("loss_time", int64_t{0}))};
+  for (const auto& [shard, time] : json.value("removal_times", std::map<std::string, int64_t>())) {
+    scan.removal_times[shard] = FromUnixMilliseconds(time);
+  }
   std::string records;
   if (!absl::Base64Unescape(json.at("deletions").get_ref<const std::string&>(), &records)) {
     return absl::InternalError("the deletions are not base64");

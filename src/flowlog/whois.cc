@@ -17,11 +17,17 @@ constexpr auto kLookAhead = 60s;
 
 // The records that bear on one query.
 struct Evidence {
-  std::optional<BindingRecord> previous;      // The last one up to the start of the period.
-  std::optional<BindingRecord> next;          // The first one after the start of the period.
+  std::optional<BindingRecord> previous;  // The last one up to the start of the period.
+  std::optional<BindingRecord> next;      // The first one after the start of the period.
+  // A kept port is reported after its session's end. This is the record before such reports.
+  std::optional<BindingRecord> before_reports;
   std::vector<BindingRecord> after_next;      // Newest first.
   std::vector<CoverageRecord> coverages;      // In the order of the log.
   WallTime searched_start = WallTime::max();  // No segment since this time is missing.
+
+  bool NeedsEarlierRecord() const {
+    return !previous || (previous->kind == EventKind::kActive && !before_reports);
+  }
 };
 
 absl::Status AddEvidence(const SegmentReader& segment, Endpoint endpoint, WallTimeRange period,
@@ -29,7 +35,11 @@ absl::Status AddEvidence(const SegmentReader& segment, Endpoint endpoint, WallTi
   ASSIGN_OR_RETURN(const std::vector<Record> bindings, segment.FindRecords(endpoint));
   for (const Record& record : bindings) {
     const auto* binding = std::get_if<BindingRecord>(&record);
-    if (binding == nullptr || evidence.previous) break;
+    if (binding == nullptr || !evidence.NeedsEarlierRecord()) break;
+    if (evidence.previous) {
+      if (binding->kind != EventKind::kActive) evidence.before_reports = *binding;
+      continue;
+    }
     if (binding->time > period.first && evidence.next)
       evidence.after_next.push_back(*evidence.next);
     (binding->time > period.first ? evidence.next : evidence.previous) = *binding;
@@ -65,7 +75,8 @@ absl::StatusOr<Evidence> CollectEvidence(const std::filesystem::path& directory,
     RETURN_IF_ERROR(AddEvidence(*segment, endpoint, period, lease, evidence));
     evidence.searched_start =
         std::min(evidence.searched_start, *number == 1 ? WallTime() : range.first);
-    if (evidence.previous || range.first < period.first - kMaxRecordInterval) break;
+    const Duration search_duration = evidence.previous ? kLookAhead : kMaxRecordInterval;
+    if (!evidence.NeedsEarlierRecord() || range.first < period.first - search_duration) break;
   }
   return evidence;
 }
@@ -143,7 +154,17 @@ absl::StatusOr<Attribution> FindAttribution(const std::filesystem::path& directo
                    CollectEvidence(directory, public_endpoint, period, lease));
   const CoverageHistory history(evidence.coverages, lease);
   Attribution attribution = EvaluateEvidence(evidence, history, period);
-  if (attribution.binding) ApplyLaterRecords(evidence, history, *attribution.binding);
+  if (!attribution.binding) return attribution;
+  BindingRecord& binding = *attribution.binding;
+  // The next session on a kept port starts after that end, also if the first was short.
+  if (const std::optional<BindingRecord>& end = evidence.before_reports;
+      end && end->kind == EventKind::kEnded && IsLaterRecordOf(*end, binding) &&
+      binding.start_time + kMaxStartTimeError < end->time) {
+    binding = *end;
+  }
+  ApplyLaterRecords(evidence, history, binding);
+  const std::optional<CoverageRecord> coverage = history.FindRecord(period);
+  attribution.is_confirmed = coverage && history.IsComplete(*coverage, period);
   return attribution;
 }
 

@@ -20,6 +20,8 @@ struct Attribution {
   Verdict verdict = Verdict::kNotCovered;
   // With kBound, the record of the session's end, or else its last record.
   std::optional<BindingRecord> binding;
+  // With kBound: the replica was current. A former one may miss the port's next session.
+  bool is_confirmed = false;
 };
 
 std::string_view GetName(Attribution::Verdict verdict);

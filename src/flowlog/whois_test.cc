@@ -117,6 +117,21 @@ TEST_F(WhoisTest, JoinsCreationWithDeletionWhoseStartIsRounded) {
   EXPECT_EQ(QueryLog(10)->binding->time, MakeTime(20));
 }
 
+TEST_F(WhoisTest, FindsTheEndBeforeTheReportsOfAKeptPort) {
+  AddBinding(10, EventKind::kCreated, 10, 1);
+  AddBinding(20, EventKind::kEnded, 10, 1);
+  AddCoverage(20);
+  FinishSegment();
+  for (const int time : {25, 26}) AddBinding(time, EventKind::kActive, 10, 1);  // Snapshots.
+  AddCoverage(30);
+  AddBinding(40, EventKind::kActive, 40, 1);  // The next connection.
+  AddCoverage(50);
+  EXPECT_EQ(QueryLog(30)->binding->kind, EventKind::kEnded);
+  EXPECT_EQ(QueryLog(30)->binding->time, MakeTime(20));
+  EXPECT_EQ(QueryLog(45)->binding->kind, EventKind::kActive);
+  EXPECT_TRUE(QueryLog(45)->is_confirmed);
+}
+
 TEST_F(WhoisTest, FindsDeletionAfterActiveRecords) {
   AddBinding(10, EventKind::kCreated, 10, 1);
   AddBinding(20, EventKind::kActive, 10, 1);

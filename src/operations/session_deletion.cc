@@ -35,6 +35,7 @@ absl::Status DeleteSliceSessions(OperatorClient& client, const store::SliceRecor
 nlohmann::json ToJson(const SessionDeletion& deletion) {
   nlohmann::json result{{"deleted_count", deletion.deleted_count}};
   if (deletion.unconfirmed_count != 0) result["unconfirmed_count"] = deletion.unconfirmed_count;
+  if (deletion.is_lower_bound) result["is_lower_bound"] = true;
   return result;
 }
 
@@ -59,6 +60,7 @@ absl::StatusOr<SessionDeletion> DeleteSessions(OperatorClient& client,
         status.Update(result);
         const std::lock_guard lock(mutex);
         total.deleted_count += deletion.deleted_count;
+        total.is_lower_bound |= !result.ok();
         if (!result.ok()) continue;  // The next attempt counts the ended sessions again.
         total.unconfirmed_count += deletion.unconfirmed_count;
         finished_slices.insert(slice.id);
@@ -70,8 +72,8 @@ absl::StatusOr<SessionDeletion> DeleteSessions(OperatorClient& client,
       kDeletionRetryTimeout, kDeletionRetryInterval, delete_in_other_slices);
   if (status.ok()) return total;
   return MakeError(absl::StatusCode::kUnavailable,
-                   "{} sessions were deleted, but more may be left: {}", total.deleted_count,
-                   std::string(status.message()));
+                   "at least {} sessions were deleted, but more may be left: {}",
+                   total.deleted_count, std::string(status.message()));
 }
 
 }  // namespace shardnat::operations

@@ -70,18 +70,16 @@ absl::Status CheckLogs(ShardScans result, const store::ClusterState* state, Wall
                                                   ? " has lost records"
                                                   : " has deleted its oldest records"));
   }
+  std::map<std::string, WallTime> removal_times;
   if (state != nullptr) {
-    for (const auto& [id, intent] : state->intents) {
-      const std::string shard = ToString(id);
-      if (intent.membership != store::Membership::kRemoved ||
-          std::ranges::count(result.shards, shard) > 0) {
-        continue;
-      }
-      result.failures.erase(shard);
-      // The generation is the time of the intent's last change.
-      gaps.emplace_back(FromUnixMilliseconds(static_cast<int64_t>(intent.generation)),
-                        shard + " was removed, and its log is not reachable");
-    }
+    removal_times = flowlog::ListRemovalTimes(*state);
+  } else {
+    for (flowlog::HistoryScan& scan : result.scans) removal_times.merge(scan.removal_times);
+  }
+  for (const auto& [shard, time] : removal_times) {
+    if (std::ranges::count(result.shards, shard) > 0) continue;
+    result.failures.erase(shard);
+    gaps.emplace_back(time, shard + " was removed, and its log is not reachable");
   }
   for (const auto& [shard, failure] : result.failures) {
     gaps.emplace_back(WallTime::max(), failure.status().message());

@@ -28,11 +28,14 @@ absl::StatusOr<std::optional<SessionCursor>> AppendSessions(OperatorClient& clie
                        {"min_count", limit - page.sessions.size()},
                        {"with_cursors", true}});
   ASSIGN_OR_RETURN(nlohmann::json reply, client.CallNode(ToString(slice.owner.shard), request));
+  const uint32_t process_id = reply.value("process_id", uint32_t{0});
+  const bool is_at_start = cursor.range_start == 0 && cursor.last_endpoint == Endpoint{};
+  if (process_id != cursor.process_id && !is_at_start) return SessionCursor{slice.id, slice.epoch};
   std::map<SessionCursor, nlohmann::json> sessions;
   for (nlohmann::json& session : reply.at("sessions")) {
     ASSIGN_OR_RETURN(const Endpoint endpoint,
                      ParseEndpoint(session.at("public").get<std::string>()));
-    const SessionCursor position{slice.id, slice.epoch, session.at("cursor"), endpoint};
+    const SessionCursor position{slice.id, slice.epoch, session.at("cursor"), endpoint, process_id};
     if (position > cursor) sessions[position] = std::move(session);
   }
   SessionCursor last_position = cursor;
@@ -42,18 +45,19 @@ absl::StatusOr<std::optional<SessionCursor>> AppendSessions(OperatorClient& clie
     last_position = position;
   }
   if (reply.at("next_cursor").is_null()) return std::nullopt;
-  return SessionCursor{slice.id, slice.epoch, reply.at("next_cursor")};
+  return SessionCursor{slice.id, slice.epoch, reply.at("next_cursor"), {}, process_id};
 }
 
 }  // namespace
 
 std::string ToString(const SessionCursor& cursor) {
-  return fmt::format("{}-{}-{}-{}-{}", ToNumber(cursor.slice), cursor.epoch, cursor.range_start,
-                     cursor.last_endpoint.address.value, cursor.last_endpoint.port);
+  return fmt::format("{}-{}-{}-{}-{}{}", ToNumber(cursor.slice), cursor.epoch, cursor.range_start,
+                     cursor.last_endpoint.address.value, cursor.last_endpoint.port,
+                     cursor.process_id == 0 ? "" : fmt::format("-{}", cursor.process_id));
 }
 
 absl::StatusOr<SessionCursor> ParseSessionCursor(std::string_view text) {
-  constexpr size_t kPartCount = 5;
+  constexpr size_t kPartCount = 6;
   std::vector<uint32_t> parts;
   for (const absl::string_view part :
        absl::StrSplit(absl::string_view(text.data(), text.size()), '-')) {
@@ -63,7 +67,8 @@ absl::StatusOr<SessionCursor> ParseSessionCursor(std::string_view text) {
   const SessionCursor cursor{static_cast<SliceId>(parts[0]),
                              parts[1],
                              parts[2],
-                             {{parts[3]}, static_cast<uint16_t>(parts[4])}};
+                             {{parts[3]}, static_cast<uint16_t>(parts[4])},
+                             parts[5]};
   if (ToString(cursor) == text) return cursor;
   return MakeInvalidArgument("'{:.64}' is not a cursor", text);
 }

@@ -18,7 +18,8 @@ struct SessionCursor {
   SliceId slice{};
   Epoch epoch = 0;  // Each owner has another order, so a new epoch starts the slice again.
   nat::SessionId range_start = 0;
-  Endpoint last_endpoint;  // The last one that has been listed in that range.
+  Endpoint last_endpoint;   // The last one that has been listed in that range.
+  uint32_t process_id = 0;  // A restart of the owner changes the order too. 0 for release 0.7.0.
 
   auto operator<=>(const SessionCursor&) const = default;
 };
@@ -34,7 +35,7 @@ struct SessionListPage {
 // Returns at most `limit` sessions after `cursor`, and fewer if the scan takes about a second.
 // Fails with kUnavailable if the owner that `state` names for a slice does not list it. A session
 // that lives throughout a listing is on exactly one page, or on more if its slice changes its
-// owner.
+// owner or that restarts.
 absl::StatusOr<SessionListPage> FetchSessionPage(OperatorClient& client,
                                                  const store::ClusterState& state,
                                                  const slice::SessionFilter& filter,

@@ -1,6 +1,7 @@
 #include "operations/whois.h"
 
 #include <algorithm>
+#include <array>
 #include <thread>
 
 #include "absl/strings/str_cat.h"
@@ -31,14 +32,27 @@ flowlog::WallTime ReadTime(const json& reply, const char* key) {
   return flowlog::ParseWallTime(text.get<std::string>()).value_or(flowlog::WallTimeRange()).first;
 }
 
+bool IsSameFlow(const json& binding, const json& reply) {
+  return std::ranges::all_of(
+      std::array{"result", "tenant", "protocol", "inside_address", "inside_port"},
+      [&](const char* key) { return binding.at(key) == reply.at(key); });
+}
+
 // Whether `reply` describes the session of `binding`.
 bool IsSameSession(const json& binding, const json& reply) {
   constexpr auto kMaxStartTimeError = 1s;
-  for (const char* key : {"result", "tenant", "protocol", "inside_address", "inside_port"}) {
-    if (binding.at(key) != reply.at(key)) return false;
-  }
-  return std::chrono::abs(ReadTime(binding, "start_time") - ReadTime(reply, "start_time")) <
-         kMaxStartTimeError;
+  return IsSameFlow(binding, reply) &&
+         std::chrono::abs(ReadTime(binding, "start_time") - ReadTime(reply, "start_time")) <
+             kMaxStartTimeError;
+}
+
+// A current replica knows the flow's latest session, and a committed end has its exact start.
+bool IsBetterReply(const json& binding, const json& reply) {
+  const auto get_rank = [](const json& entry) {
+    return std::pair(entry.value("is_confirmed", false),
+                     entry.value("end_reason", "unknown") != "unknown");
+  };
+  return IsSameFlow(binding, reply) && get_rank(reply) > get_rank(binding);
 }
 
 // A shard that gave up its replica before the end has no record of it.
@@ -111,12 +125,14 @@ json MergeReplies(Endpoint public_endpoint, const NodeReplies& replies) {
     }
     const auto result = reply->at("result").get<std::string>();
     if (result == GetName(Verdict::kBound)) {
-      if (!binding) binding.emplace(MakeAnswer(public_endpoint, result)).update(*reply);
-      if (binding->at("tenant") != reply->at("tenant")) {
+      if (binding && binding->at("tenant") != reply->at("tenant")) {
         return MakeAnswer(public_endpoint, "unknown",
                           {absl::StrCat("the shards' logs name both tenant ",
                                         binding->at("tenant").dump(), " and tenant ",
                                         reply->at("tenant").dump(), "; check the shards' clocks")});
+      }
+      if (!binding || IsBetterReply(*binding, *reply)) {
+        binding.emplace(MakeAnswer(public_endpoint, result)).update(*reply);
       }
     }
     is_unbound |= result == GetName(Verdict::kUnbound);
@@ -125,7 +141,7 @@ json MergeReplies(Endpoint public_endpoint, const NodeReplies& replies) {
   }
   if (binding) {
     (*binding)["end_time"] = FindEndTime(*binding, replies);
-    for (const char* key : {"active_time", "end_reason"}) binding->erase(key);
+    for (const char* key : {"active_time", "end_reason", "is_confirmed"}) binding->erase(key);
     return *binding;
   }
   return is_unbound ? MakeAnswer(public_endpoint, GetName(Verdict::kUnbound))

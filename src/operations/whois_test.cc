@@ -42,6 +42,14 @@ TEST(MergeRepliesTest, TakesTheEndFromTheReplicaThatSawIt) {
   ExpectEndTimeInEitherOrder(MakeReply({}, FormatTime("30.000")), MakeReply(end_time), end_time);
 }
 
+TEST(MergeRepliesTest, PrefersTheSessionThatACurrentReplicaKnows) {
+  json next_session = MakeReply(FormatTime("40.000"));
+  next_session.update({{"start_time", FormatTime("25.000")}, {"is_confirmed", true}});
+  for (const json& stale_reply : {MakeReply({}), MakeReply(FormatTime("20.000"))}) {
+    ExpectEndTimeInEitherOrder(stale_reply, next_session, FormatTime("40.000"));
+  }
+}
+
 TEST(MergeRepliesTest, TakesADeletionWithoutAReasonThatTwoLogsHave) {
   const json end_time = FormatTime("20.000");
   const json answer = MergeReplies({}, {{"shard-0", MakeReply({}, FormatTime("10.000"))},

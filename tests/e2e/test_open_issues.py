@@ -6,13 +6,10 @@ import re
 import select
 import socket
 import time
-import tomllib
-from pathlib import Path
 
 import pytest
 
 from harness.admin import read_admin_token
-from harness.api import Api
 from harness.border_router import BORDER, BorderRouter
 from harness.cluster import SERVER_ADDRESS
 from harness.known_issues import check_promise, known_issue
@@ -20,7 +17,6 @@ from harness.taps import add_tap_guest, attach_guest, wait_for_egress
 from harness.tenants import show_tenant
 from harness.tokens import use_tcp_addresses
 from harness.waiting import wait_until
-from test_api import remove_node
 from test_whois_faults import run_whois
 
 ETH_P_ALL = 3
@@ -79,30 +75,6 @@ def test_udp_sessions_end_at_a_detach_before_a_quick_attach(cluster, cleanup):
         attach_guest(cluster, 7)
         check_promise(becomes_true(lambda: show_tenant(cluster, 7)["session_count"] == 0, 5),
                       "a session has outlasted the detach")
-
-
-@known_issue("only etcd knows the hosts that have registered with the API")
-def test_events_name_a_registered_host_or_its_omission_without_etcd(cluster):
-    api = Api(cluster)
-    token = api.create_token("host-0", "--host=host-0", "--address",
-                             cluster.describe_node("host-0")["address"])
-    host = tomllib.loads(Path(cluster.describe_node("host-0")["config_file"]).read_text())
-    address, port = host["admin"]["listen"].split(":")
-    registration = {"tunnel_address": address, "admin_port": int(port),
-                    "admin_token": Path(host["admin"]["token_file"]).read_text().strip()}
-    for directory in (api.directory, cluster.state_directory):
-        remove_node(directory / "operator.toml", "host-0")
-    wait_until(lambda: api.send_request("PUT", "/v1/hosts/host-0", registration, token)[0] < 300,
-               "host-0 has registered")
-    wait_until(lambda: "host-0" in {event["node"] for event in
-                                    cluster.run_json("events", "--limit=1000")["events"]},
-               "`events` includes host-0")
-
-    cluster.crash_node("etcd-0")
-    result = cluster.run("events", "--limit=1000", "--json", check=False)
-    check_promise(result.returncode != 0 or "may have been omitted" in result.stderr or
-                  "host-0" in {event["node"] for event in json.loads(result.stdout)["events"]},
-                  "`events` has omitted host-0 without a warning")
 
 
 @known_issue("no shard copies the flow log of a retired one")

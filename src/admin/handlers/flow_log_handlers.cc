@@ -26,6 +26,15 @@ json DescribeBinding(const flowlog::BindingRecord& binding) {
           {"active_time", format_time_if(binding.kind == flowlog::EventKind::kActive)}};
 }
 
+// Returns none if the worker does not answer.
+std::map<std::string, flowlog::WallTime> ListRemovalTimes(server::ShardServer& node) {
+  store::ClusterStatePointer state;
+  const absl::Status status = node.RunOnWorker(
+      0, [&](shard::ShardWorker& worker, Time) { state = worker.GetClusterState(); });
+  if (!status.ok()) return {};
+  return flowlog::ListRemovalTimes(*state);
+}
+
 }  // namespace
 
 void AddFlowLogHandlers(Server& server, server::ShardServer& node, const DiskReaders& readers) {
@@ -39,13 +48,15 @@ void AddFlowLogHandlers(Server& server, server::ShardServer& node, const DiskRea
         ASSIGN_OR_RETURN(const auto attribution,
                          node.GetFlowLog().FindAttribution(endpoint, period, timeout));
         json reply = attribution.binding ? DescribeBinding(*attribution.binding) : json::object();
+        if (attribution.is_confirmed) reply["is_confirmed"] = true;
         reply["result"] = GetName(attribution.verdict);
         return reply;
       }));
   server.AddCallHandler(
       "/v1/history", readers.LimitHandler([&node](const json& body) -> absl::StatusOr<json> {
-        ASSIGN_OR_RETURN(const flowlog::HistoryScan scan,
+        ASSIGN_OR_RETURN(flowlog::HistoryScan scan,
                          node.GetFlowLog().ScanHistory(flowlog::ParseHistoryRequest(body)));
+        scan.removal_times = ListRemovalTimes(node);
         return ToJson(scan);
       }));
 }

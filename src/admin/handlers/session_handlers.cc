@@ -1,5 +1,6 @@
 #include "admin/handlers/handlers.h"
 #include "admin/handlers/slice_reader.h"
+#include "base/random.h"
 #include "base/status.h"
 #include "os/clock.h"
 #include "os/polling.h"
@@ -63,7 +64,10 @@ absl::StatusOr<json> ListSessions(server::ShardServer& node, const json& body) {
     }
     cursor = page.next_cursor;
   }
-  return json{{"sessions", std::move(sessions)}, {"next_cursor", cursor ? json(*cursor) : json()}};
+  static const auto kProcessId = static_cast<uint32_t>(Random::CreateFromEntropy()() | 1);
+  return json{{"sessions", std::move(sessions)},
+              {"next_cursor", cursor ? json(*cursor) : json()},
+              {"process_id", kProcessId}};
 }
 
 // Fails with kUnavailable unless this shard owns the slice in the request's epoch.

@@ -17,8 +17,15 @@ struct EventOptions {
 
 absl::Status RunEvents(const Context& context, const EventOptions& options) {
   ASSIGN_OR_RETURN(const auto client, operations::OperatorClient::Open(context.state_directory));
-  const operations::RecentEvents recent = GetRecentEvents(
-      *client, options.nodes.empty() ? client->ListNodes() : options.nodes, options.limit);
+  const absl::Status discovery =
+      options.nodes.empty() ? client->ReadState(/*timeout=*/2s).status() : absl::OkStatus();
+  operations::RecentEvents recent = GetRecentEvents(
+      *client, options.nodes.empty() ? client->ListKnownNodes("") : options.nodes, options.limit);
+  if (!discovery.ok()) {
+    recent.errors["etcd"] =
+        fmt::format("nodes that operator.toml does not list may have been omitted: {}",
+                    std::string(discovery.message()));
+  }
   Table table({"TIME", "NODE", "SEVERITY", "EVENT", "MESSAGE"});
   for (const nlohmann::json& event : recent.events) {
     table.AddRow(

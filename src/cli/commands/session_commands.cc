@@ -50,7 +50,9 @@ absl::Status RunSessionList(const Context& context, const slice::SessionFilter& 
 absl::Status RunSessionDelete(const Context& context, const slice::SessionFilter& filter) {
   ASSIGN_OR_RETURN(const auto client, OperatorClient::Open(context.state_directory));
   ASSIGN_OR_RETURN(const auto deletion, DeleteSessions(*client, filter));
-  std::string text = fmt::format("Sessions deleted: {}.", deletion.deleted_count);
+  std::string text =
+      fmt::format("Sessions deleted: {}{}.", deletion.is_lower_bound ? "at least " : "",
+                  deletion.deleted_count);
   if (deletion.unconfirmed_count != 0) {
     text += fmt::format(
         "\nNot confirmed: {}. An unreachable former replica may translate these until it "
