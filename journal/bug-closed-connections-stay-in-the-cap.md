@@ -24,7 +24,7 @@ Only a host reports a close, 10 s later. Model testers of operations, devices an
 - After a host's reboot nobody has the sequence numbers of its idle connections. A probe with wrong numbers draws a RST from a NAT in a live VM ([socket probes](socket-probes.md)),
   and the server still has its socket, so such a probe does not tell a restarted guest from a restored one. `vm detach` does.
   That does not show that no fix exists: [two ways to get the numbers](strictness-since-0.7.0.md#a-hosts-reboot) have not been tried.
-- A RST that the guest sends while a move replaces its device reaches no host. That connection is half-open, and ends at the server's next segment.
+- A RST that the guest sends while a move replaces its device reaches no host. That connection is half-open, and ends at the server's next segment. `OpenCloseIssuesTest.ConnectionEndsWhoseResetAMoveLoses` is expected to fail.
 
 ## Tests
 

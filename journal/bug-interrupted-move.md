@@ -18,6 +18,7 @@ would make the API ask every host. Recording the destination itself first would 
 
 **Cost.** One more write to etcd before a move. `vm move` still works without etcd, after 0.6 s more, and such a move has no pending record. Neither has a move
 of 0.7.0. The destination keeps its import open for 30 s, so a later repetition reports once that the entries were not copied.
+`test_late_repetition_of_an_interrupted_move_copies_the_flow_entries` is expected to fail.
 
 **A regression of this fix**, found by a model tester of the fixes: the next command also finished a move that no shard had accepted, because its destination
 was cut from the gateway. That removed the attachment that worked, even if the command was then refused, and a PUT to the source reported the VM on the wrong host.

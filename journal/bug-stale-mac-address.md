@@ -17,4 +17,7 @@ And every reply counted, so a guest's macvlan device took the replies of an idle
 
 **Cost.** Two ARP requests and their replies for each `--tap` VM every 5 s.
 
+**Open.** If the former host has lost the address, a guest that ignores ARP gets no reply until it sends. `test_server_reaches_a_quiet_moved_vm_whose_former_host_has_lost_its_tables` is expected to fail.
+A macvlan device's frame also wins if it arrives before the carried address, which is a race and has no test.
+
 **Tests.** `test_vm_frames.py`.

@@ -28,6 +28,6 @@ which breaks the outer checksum while the inner one is unfinished, and so failed
 
 I also removed the agent's segmentation of UDP as unused. A model tester of the fix then lost about 200 datagrams in an upgrade, which the programs of 0.7.0 had queued, so it is back.
 The same tester overflowed the default backlog with bursts of 40 trains behind `netem`, and lost 697 of 8,000 datagrams uncounted. They now count as `device_queue_full`, and the package raises the backlog to 16,384.
-A larger burst still loses packets.
+A larger burst still loses packets, and `test_burst_of_segmented_udp_beyond_the_backlog_loses_nothing` is expected to fail.
 
 Tests: `tests/e2e/test_offloads.py`, `KernelTellsUdpFragmentationFromSegmentation` and `KernelFinishesATunneledChecksumBeforeTheCopy`. The last two also run on Debian's kernel.

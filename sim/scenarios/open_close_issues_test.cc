@@ -57,6 +57,29 @@ TEST(OpenCloseIssuesTest, ShardThatMissesADetachEndsItsConnections) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(session_count, 0), "session_count");
 }
 
+// The VM aborts its connection, and moves. Its RST may be lost with the device that the move
+// replaces.
+size_t CountSessionsAfterAbortAndMove(bool is_reset_lost) {
+  OwnershipScenario sim;
+  const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
+  EXPECT_TRUE(sim.AuditFlow(flow));
+  if (is_reset_lost) {
+    sim.traffic().AbandonFlow(flow);
+  } else {
+    sim.traffic().ResetFlow(flow, Side::kVm);
+  }
+  sim.RunFor(10ms);
+  sim.cluster().MoveVm(sim.GetVm(), Node::Host(1));
+  sim.RunFor(2min);
+  return sim.cluster().ListSessions(sim.GetOwner(sim.kSlice), sim.kSlice).size();
+}
+
+TEST(OpenCloseIssuesTest, ConnectionEndsWhoseResetAMoveLoses) {
+  ASSERT_EQ(CountSessionsAfterAbortAndMove(/*is_reset_lost=*/false), 0);
+  const size_t session_count = CountSessionsAfterAbortAndMove(/*is_reset_lost=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(session_count, 0), "session_count");
+}
+
 // A drain gives an idle flow another home, and the processes of that slice's replicas then die.
 bool IsFlowTranslatedBesideADeadHome(bool has_sent_since_drain) {
   OwnershipScenario sim;
