@@ -43,7 +43,8 @@ def run_locally(arguments: argparse.Namespace) -> None:
     arguments.directory.mkdir(parents=True, exist_ok=True)
     print(f"Seed {arguments.seed}. The records and logs go to {arguments.directory}.")
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # Brings the cluster down.
-    record_local_run(arguments.seed, arguments.fabric, arguments.duration, arguments.directory)
+    record_local_run(arguments.seed, arguments.fabric, arguments.duration, arguments.short_lease,
+                     arguments.directory)
     check_records(arguments)
 
 
@@ -82,6 +83,9 @@ def parse_arguments() -> argparse.Namespace:
                      help="of the local cluster (default: router)")
     run.add_argument("--duration", type=parse_duration, default=120, metavar="SECONDS",
                      help="of the fault phase; the final checks add 40 s (default: 120)")
+    run.add_argument("--short-lease", action="store_true",
+                     help="a lease of 2 s, which faults outlast, and for most seeds one buddy for "
+                          "each shard (default: the default lease and buddies)")
     run.add_argument("--output-directory", dest="directory", type=parse_new_directory,
                      help="a new directory for the records and logs (default: a temporary one)")
 

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from audit.faults.schedule import inject_faults
 from audit.history import History
-from audit.plan import FIRST_PORT, HOST_COUNT, NODE_SETTINGS, TENANTS, Plan, write_plan
+from audit.plan import FIRST_PORT, HOST_COUNT, LEASE_S, NODE_SETTINGS, TENANTS, Plan, write_plan
 from audit.records import Bill, Recorder, Whois, read_records
 from harness.api import Api
 from harness.billing import BillingClient
@@ -22,15 +22,16 @@ _WHOIS_SAMPLE_SIZE = 100
 _MIN_WHOIS_BINDING_S = 1.0  # The flow log's times are accurate to about 100 ms.
 
 
-def record_local_run(seed: int, fabric: str, duration_s: float, directory: Path) -> None:
+def record_local_run(seed: int, fabric: str, duration_s: float, has_short_lease: bool,
+                     directory: Path) -> None:
     """Leaves the plan, the records, the final status and the nodes' logs in `directory`."""
     cluster = Cluster(directory / "cluster")
     with contextlib.ExitStack() as resources:
         resources.callback(cluster.stop)
-        _start_cluster(cluster, seed, fabric)
+        _start_cluster(cluster, seed, fabric, has_short_lease)
         billing_client = BillingClient(Api(cluster))
         resources.callback(billing_client.stop)
-        plan = Plan(seed, time.time() + _STARTUP_S, duration_s)
+        plan = Plan(seed, time.time() + _STARTUP_S, duration_s, has_short_lease=has_short_lease)
         write_plan(plan, directory)
         processes = _spawn_processes(cluster, directory)
         with contextlib.closing(Recorder(directory, "faults")) as recorder:
@@ -45,7 +46,7 @@ def record_local_run(seed: int, fabric: str, duration_s: float, directory: Path)
             recorder.write(Bill(time.time(), len(billing_client.records), violations))
 
 
-def _start_cluster(cluster: Cluster, seed: int, fabric: str) -> None:
+def _start_cluster(cluster: Cluster, seed: int, fabric: str, has_short_lease: bool) -> None:
     generator = random.Random(f"topology {seed}")
     options = {
         "fabric": fabric,
@@ -55,9 +56,11 @@ def _start_cluster(cluster: Cluster, seed: int, fabric: str) -> None:
         "shard_workers": generator.choice([1, 1, 2]),
         "map_delay": generator.choice(["0s", "10s", "10s"]),
     }
-    settings = {
+    short_lease_settings = {
+        "failover.lease": f"{LEASE_S}s",
         "failover.spread_buddies": generator.choice(["false", "false", "true"]),
     }
+    settings = short_lease_settings if has_short_lease else {}
     # With the smaller counts the whole cluster is nearly full, and many flows are referred.
     settings["ports.last"] = str(FIRST_PORT + generator.choice([512, 512, 192, 128]) - 1)
     if fabric == "bgp":

@@ -23,7 +23,8 @@ DEFAULT_TCP_TIMEOUT_S = 7440
 SHORT_TCP_TIMEOUT_S = 30
 TCP_OPENING_TIMEOUT_S = 5
 FINAL_TIMEOUT_S = 2
-LEASE_S = 2
+LEASE_S = 2  # Only in a run with a short lease.
+MAX_EXPIRY_DELAY_S = 10  # What a longer lease adds to an idle timeout after a replica's loss.
 QUARANTINE_S = 5
 SAME_REMOTE_QUARANTINE_S = 8
 
@@ -34,7 +35,6 @@ NODE_SETTINGS = {
     "timeouts.tcp_closed": "1s",
     "timeouts.port_quarantine": f"{QUARANTINE_S}s",
     "timeouts.port_quarantine_same_remote": f"{SAME_REMOTE_QUARANTINE_S}s",
-    "failover.lease": f"{LEASE_S}s",
     "failover.hold_down": "2s",
     "failover.max_hold_down": "8s",
     "ports.first": str(FIRST_PORT),
@@ -51,6 +51,11 @@ class Plan:
     duration_s: float
     clock_error_s: float = 0.0  # The largest difference between two machines' clocks.
     has_bursts: bool = True  # They saturate a network below 1 Gbit/s, which then loses packets.
+    has_short_lease: bool = False  # Whether failover.lease is LEASE_S instead of its default.
+
+    @property
+    def expiry_delay_s(self) -> float:
+        return LEASE_S if self.has_short_lease else MAX_EXPIRY_DELAY_S
 
     @property
     def fault_end_time(self) -> float:

@@ -6,7 +6,7 @@ from typing import Iterator, NamedTuple, Optional
 
 from audit.flows import Flow
 from audit.history import History, Interval
-from audit.plan import LEASE_S, TCP_OPENING_TIMEOUT_S, UDP_TIMEOUT_S
+from audit.plan import TCP_OPENING_TIMEOUT_S, UDP_TIMEOUT_S
 from audit.records import Action, Effect, Status
 
 _RELEASE_DELAY_S = 1.0  # From a session's timeout until its quota is available again.
@@ -27,7 +27,8 @@ def list_charges(history: History, tenant: int) -> Iterator[Charge]:
         if flow.is_refused_by_icmp:
             continue
         prefix = history.find_slice(flow.bindings[0].public_endpoint) if flow.bindings else None
-        end_time = _get_latest_end_time(flow, restarts[prefix], outages)
+        end_time = _get_latest_end_time(flow, restarts[prefix], outages,
+                                        history.plan.expiry_delay_s)
         if flow.opening.time < history.plan.expiry_time:
             end_time = min(end_time, history.plan.refill_time)
         yield Charge(flow, prefix, end_time)
@@ -40,7 +41,8 @@ def _may_delay_expiry(action: Action) -> bool:
     return action.effect == Effect.OUTAGE and action.host is None
 
 
-def _get_latest_end_time(flow: Flow, restarts: list[Interval], outages: list[Interval]) -> float:
+def _get_latest_end_time(flow: Flow, restarts: list[Interval], outages: list[Interval],
+                         expiry_delay_s: float) -> float:
     is_tcp = flow.kind.protocol == "tcp"
     timeout_s = (TCP_OPENING_TIMEOUT_S if is_tcp else UDP_TIMEOUT_S) + _RELEASE_DELAY_S
     last_time = max(flow.activity_times)
@@ -50,7 +52,7 @@ def _get_latest_end_time(flow: Flow, restarts: list[Interval], outages: list[Int
             end_time = min(end_time + 2 * (outage_end - outage_start), outage_end + timeout_s)
     for earliest_time, latest_time in restarts:
         if earliest_time < end_time:
-            end_time = max(end_time, latest_time + LEASE_S + timeout_s)
+            end_time = max(end_time, latest_time + expiry_delay_s + timeout_s)
     return end_time
 
 

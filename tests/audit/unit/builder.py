@@ -10,7 +10,7 @@ from audit.history import History
 from audit.plan import DEFAULT_TENANT, Plan
 from audit.records import Action, Effect, Exit, Open, Receive, Record, Send, SocketEvent, Status
 
-PLAN = Plan(seed=0, start_time=0, duration_s=100)
+PLAN = Plan(seed=0, start_time=0, duration_s=100, has_short_lease=True)
 TRANSIT_S = 0.001
 ENDPOINT = "198.18.0.0:1"
 
@@ -74,6 +74,6 @@ class RecordBuilder:
         self.records.append(Status(time, time, True, {"shard-0": shard},
                                    {"198.18.0.0/32": row | slice_fields}))
 
-    def list_failed_checks(self) -> list[str]:
-        history = History(PLAN, self.records)
+    def list_failed_checks(self, plan: Plan = PLAN) -> list[str]:
+        history = History(plan, self.records)
         return [check.__name__.removeprefix("check_") for _, check in CHECKS if any(check(history))]

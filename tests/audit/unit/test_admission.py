@@ -1,3 +1,5 @@
+import dataclasses
+
 import pytest
 
 from audit.flow_kinds import CLIENT
@@ -79,15 +81,18 @@ def add_port_refusal(run, time):
     run.add_status(PLAN.stop_time, refusal_count=1, reason="ports_exhausted", epoch=2)
 
 
-@pytest.mark.parametrize("time, expected", [(17, []), (30, ["new_flows"])])
-def test_connection_that_spans_a_failover_is_charged_only_until_its_timeout(run, time, expected):
+@pytest.mark.parametrize("has_short_lease, time, expected", [
+    (True, 17, []), (True, 30, ["new_flows"]), (False, 25, []), (False, 38, ["new_flows"])])
+def test_connection_that_spans_a_failover_is_charged_only_until_its_timeout(run, has_short_lease,
+                                                                            time, expected):
     for _ in range(16):
         run.add_event(run.add_flow(1, "tcp_client_abort", tenant=2), CLIENT, 12, "abort")
     run.add_action(10, 10, "crash", Effect.REFUSAL)
     for sample_time, epoch in ((9.9, 1), (10.1, 2), (time - 1, 2)):
         run.add_status(sample_time, epoch=epoch, ports={"free": 2, "restricted": 0})
     add_port_refusal(run, time)
-    assert [name for name in run.list_failed_checks() if name != "slice_records"] == expected
+    plan = dataclasses.replace(PLAN, has_short_lease=has_short_lease)
+    assert [name for name in run.list_failed_checks(plan) if name != "slice_records"] == expected
 
 
 @pytest.mark.parametrize("other_state, expected", [("active", ["new_flows"]), ("drained", [])])
