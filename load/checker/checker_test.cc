@@ -175,6 +175,27 @@ TEST_F(CheckerTest, SessionIsLeftOverOnceItsClosedFlowHasLingered) {
   EXPECT_EQ(GetMetric(kLeftoverSessionCount), 0);
 }
 
+TEST_F(CheckerTest, RetainedSessionIsLeftOverUnlessAShardNeverReturns) {
+  record_.shard_samples = {
+      {.time = workload_.phases.GetEnd() - 100ms, .session_count = 5, .retained_count = 3}};
+  EXPECT_EQ(GetMetric(kLeftoverSessionCount), 5);
+  WorkloadEvent& crash = AddEvent(Action::kCrash, {10s, 15s}, kShard0);
+  EXPECT_EQ(GetMetric(kLeftoverSessionCount), 2);
+  crash.duration = 5s;
+  EXPECT_EQ(GetMetric(kLeftoverSessionCount), 5);
+}
+
+TEST_F(CheckerTest, IdleTimeoutRestartsTenSecondsAfterTheLossOfAShard) {
+  const Micros end = workload_.phases.GetEnd();
+  const Micros crash_time = end - workload_.timeouts.udp_idle - 12500ms;
+  AddFlow(crash_time - 1s, crash_time + 1s).is_udp = true;
+  record_.shard_samples = {{.time = end - 100ms, .session_count = 1}};
+  AddEvent(Action::kCrash, {crash_time, end}, kShard0);
+  EXPECT_EQ(GetMetric(kLeftoverSessionCount), 1);
+  record_.events.back().interval.begin += 1ms;
+  EXPECT_EQ(GetMetric(kLeftoverSessionCount), 0);
+}
+
 TEST_F(CheckerTest, DoubleBindingNeedsAnOverlapBeyondTheClockError) {
   const FlowRecord& first = AddFlow(10s, 20s);
   AddFlow(19990ms, 30s).public_port = first.public_port;

@@ -81,6 +81,17 @@ int CountUnprotectedSlices(const json& report) {
   });
 }
 
+uint64_t CountRetainedSessions(const json& report) {
+  uint64_t count = 0;
+  for (const json& slice : report.at("slices")) {
+    if (slice.value("role", "") != "owner") continue;
+    // A closed slice also retains ports that have no session.
+    count += std::min(slice.value("retained_port_count", uint64_t{0}),
+                      slice.value("session_count", uint64_t{0}));
+  }
+  return count;
+}
+
 uint64_t CountOwnedSessions(const json& report) {
   uint64_t count = 0;
   for (const json& slice : report.at("slices")) {
@@ -280,7 +291,8 @@ RunRecord SampleShard(const RunContext& context, int shard) {
     RecordSliceChanges(*report, time, shard, slice_states, record);
     record.shard_samples.push_back({time, shard, CountUnprotectedSlices(*report),
                                     refusals.GetTotalIncrease(), CountOwnedSessions(*report),
-                                    ShortName(refusals.GetFastestCounter())});
+                                    ShortName(refusals.GetFastestCounter()),
+                                    CountRetainedSessions(*report)});
   } while (WaitForNextSample(context.clock));
   record.AddGatewayCounters("shard.refused", refusals.GetIncreases());
   record.AddGatewayCounters("shard", owner_changes.GetIncreases());

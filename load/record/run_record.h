@@ -181,6 +181,7 @@ struct ShardSample {
   uint64_t refusal_count = 0;
   uint64_t session_count = 0;  // Of the slices that the shard owns.
   ShortName main_refusal;  // The most frequent reason since the previous sample, if there was any.
+  uint64_t retained_count = 0;  // The part of `session_count` that only awaits the end of a lease.
 };
 
 // In RunRecord::gateway_counters.

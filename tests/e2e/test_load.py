@@ -11,9 +11,8 @@ from harness.cluster import BINARY, REPOSITORY, SMALL_TABLE_SETTINGS, run_comman
 SMOKE_WORKLOAD = REPOSITORY / "workloads/smoke.toml"
 INVALID_RUN_EXIT_CODE = 3
 TABLE_OPTIONS = [f"--set={key}={value}" for key, value in SMALL_TABLE_SETTINGS.items()]
-# The sessions of a shard that never returns keep their ports for its lease. This one ends in time
-# for the count of leftover sessions.
-SHORT_LEASE_OPTION = "--set=failover.lease=3s"
+# Lasts until the sessions that were idle at a final crash must be gone, 17.5 s after it.
+LONG_AUDIT_OPTION = "--override=phases.audit_s=17"
 
 
 def check_report(result, bounds_of_valid_runs=frozenset()):
@@ -64,7 +63,7 @@ def test_slow_announcements_and_a_killed_process_lose_no_packet(tmp_path):
     metrics = check_report(run_command(
         BINARY, "load", workload, "--tier=strict", "--json", "--override=phases.measure_s=3",
         "--override=topology.route_propagation_ms=50", "--state-dir", tmp_path / "cluster",
-        *TABLE_OPTIONS, SHORT_LEASE_OPTION, cwd=tmp_path, check=False))
+        *TABLE_OPTIONS, LONG_AUDIT_OPTION, cwd=tmp_path, check=False))
     assert metrics["route_change_count"] > 0
     assert metrics["lost_packet_count"] == 0
 
@@ -124,7 +123,7 @@ def test_parts_keep_the_promises_through_a_cut_and_the_loss_of_a_failure_domain(
         "[[events]]\nat_s = 10\naction = 'crash'\ntarget = 'machine_of:shard:3'\nsilent = true\n",
         "--tier=strict", "--override=topology.shard_count=4",
         "--override=topology.spare_shard_count=0", "--override=phases.measure_s=11",
-        "--shards-per-part=1", "--parts-per-domain=2", "--trace", SHORT_LEASE_OPTION)
+        "--shards-per-part=1", "--parts-per-domain=2", "--trace", LONG_AUDIT_OPTION)
     metrics = check_report(result)
     run = json.loads(result.stdout)["runs"][0]
     assert run["events"][1]["description"] == "crash 2 shard nodes"
@@ -148,7 +147,7 @@ def test_parts_with_host_processes_leave_a_lost_router_and_shard(tmp_path):
         tmp_path, "".join(
             f"[[events]]\nat_s = {time_s}\naction = 'crash'\ntarget = '{target}'\nsilent = true\n"
             for time_s, target in ((0, "router:0"), (2, "shard:0"))),
-        "--tier=brief", "--override=phases.measure_s=4", "--host-processes", SHORT_LEASE_OPTION))
+        "--tier=brief", "--override=phases.measure_s=4", "--host-processes", LONG_AUDIT_OPTION))
     host_count = tomllib.loads(SMOKE_WORKLOAD.read_text())["topology"]["host_count"]
     assert len(list(tmp_path.glob("rehearsal/*-logs/host-*.log"))) == host_count
     assert run_command("pgrep", "-f", tmp_path / "rehearsal", check=False).stdout == ""
@@ -163,8 +162,8 @@ def test_stalled_machines_move_no_slice_and_duplicate_few_packets(tmp_path):
                          "--binary", BINARY, "--json", *TABLE_OPTIONS, "--shards-per-part=1",
                          "--tier=strict", check=False)
     # If the test's own machine stalled too, the nodes' stalls were longer than the bounds assume.
-    stall_bounds = {"max_lost_packet_count", "max_owner_change_count",
-                    "max_duplicate_packet_fraction"}
+    # That can cause a takeover, but no loss.
+    stall_bounds = {"max_owner_change_count", "max_duplicate_packet_fraction"}
     assert check_report(result, bounds_of_valid_runs=stall_bounds)["route_change_count"] > 0
 
 
