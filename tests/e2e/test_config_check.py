@@ -7,6 +7,10 @@ from pathlib import Path
 from harness.cluster import BINARY, run_command
 from harness.waiting import wait_until
 
+# See SMALL_TABLE_SETTINGS.
+TABLE_SETTINGS = {"shard": "fast_path.session_capacity=65536", "host": "flow_capacity=65536",
+                  "router": "fast_path.copy_ring_bytes=8388608"}
+
 
 def make_deep_value(line_count):
     """Returns a TOML array that is nested 4,000 levels deep on each line."""
@@ -14,8 +18,10 @@ def make_deep_value(line_count):
 
 
 def run_on_machine(cluster, node, command, setting):
-    return cluster.run_in(node["name"], BINARY, node["name"].split("-")[0], command, "--config",
-                          node["config_file"], f"--set={setting}", check=False, timeout_s=20)
+    kind = node["name"].split("-")[0]
+    return cluster.run_in(node["name"], BINARY, kind, command, "--config", node["config_file"],
+                          f"--set={TABLE_SETTINGS[kind]}", f"--set={setting}", check=False,
+                          timeout_s=20)
 
 
 def test_check_and_run_refuse_the_same_configurations(start_cluster, tmp_path):

@@ -12,6 +12,8 @@ import pytest
 from harness.cluster import BINARY, Cluster, add_small_tables, run_command
 from harness.waiting import wait_until
 
+TABLE_OPTIONS = [f"--set={key}={value}" for key, value in add_small_tables({}).items()]
+
 
 def list_processes(cluster):
     """Returns the command lines that name the cluster's state directory."""
@@ -101,7 +103,7 @@ def test_down_removes_one_cluster_and_leaves_the_other(start_cluster):
 def test_failed_start_names_the_cause_and_leaves_nothing(tmp_path):
     cluster = Cluster(tmp_path / "state")
     environment = replace_etcd(tmp_path, "echo disk is full; exit 1")
-    result = cluster.run("cluster", "up", check=False, env=environment)
+    result = cluster.run("cluster", "up", *TABLE_OPTIONS, check=False, env=environment)
     assert result.returncode == 1
     assert "etcd-0 has exited" in result.stderr and "disk is full" in result.stderr
     assert_nothing_remains(cluster, read_namespace_prefix(tmp_path))
@@ -110,7 +112,8 @@ def test_failed_start_names_the_cause_and_leaves_nothing(tmp_path):
 def test_interrupted_start_leaves_nothing(tmp_path):
     cluster = Cluster(tmp_path / "state")
     environment = replace_etcd(tmp_path, "sleep 600")
-    with subprocess.Popen([*cluster.command, "cluster", "up"], env=environment) as process:
+    with subprocess.Popen([*cluster.command, "cluster", "up", *TABLE_OPTIONS],
+                          env=environment) as process:
         wait_until((tmp_path / "etcd.namespace").exists, "etcd has started")
         process.terminate()
     assert process.returncode == -signal.SIGTERM
