@@ -6,7 +6,7 @@ Usage: python3 -m pytest tests/e2e/exhaustive_fault_visibility.py --numprocesses
 import contextlib
 import itertools
 import time
-from typing import Iterator
+from typing import Callable, Iterator
 
 import pytest
 
@@ -16,7 +16,7 @@ from harness.traffic import Traffic
 from harness.visibility import HOSTS, ROUTERS, SHARDS, Fault, Observer
 
 NODE_SETS = ["host-0", HOSTS, "router-0", ROUTERS, "shard-0", SHARDS, "border-0", "etcd-0"]
-# The second time is after failover.lease, and after routers have forgotten an unreachable slice.
+# The second time is after a lease of 10 s, and after routers have forgotten an unreachable slice.
 OBSERVATION_TIMES_S = (1, 17)
 RECOVERY_TIMEOUT_S = 60
 
@@ -49,6 +49,11 @@ def list_faults() -> Iterator[Fault]:
     yield Fault(["pause etcd-0", "partition shard-0 border-0"])
     yield Fault(["partition shard-0,shard-1 border-0"])
     yield Fault(["crash router-0", "partition router-1 border-0"])
+
+
+@pytest.fixture(params=[{}, {"failover.lease": "10s"}], ids=["default_lease", "short_lease"])
+def cluster(request: pytest.FixtureRequest, start_cluster: Callable[..., Cluster]) -> Cluster:
+    return start_cluster(settings=request.param)
 
 
 @pytest.mark.parametrize("fault", list_faults(), ids=str)

@@ -59,9 +59,11 @@ def assert_no_prefix_was_withdrawn(route_events):
     assert balances, "the monitor saw no exported route"
 
 
-@pytest.mark.parametrize("has_etcd", [True, False], ids=["with_etcd", "without_etcd"])
-def test_all_shards_restart_at_once(start_cluster, start_traffic, has_etcd):
-    cluster = start_cluster(shards=3)
+@pytest.mark.parametrize("has_etcd, settings", [
+    (True, {}), (False, {}), (False, {"failover.lease": "10s"})
+], ids=["with_etcd", "without_etcd", "without_etcd_beyond_the_lease"])
+def test_all_shards_restart_at_once(start_cluster, start_traffic, has_etcd, settings):
+    cluster = start_cluster(shards=3, settings=settings)
     traffic = start_traffic(cluster)
     open_busy_and_idle_flows(traffic)
     if not has_etcd:
@@ -72,7 +74,7 @@ def test_all_shards_restart_at_once(start_cluster, start_traffic, has_etcd):
     run_on_all(cluster.start_node, SHARDS)
     traffic.open_flows(30, protocols=["tcp"])
     print(f"new flows took {time.monotonic() - start_time:.2f} s from the start")
-    time.sleep(6)  # The leases of the previous processes end.
+    time.sleep(6)  # The previous processes' leases end, if they last 10 s.
     print(f"the longest gap was {traffic.get_max_gap_s():.3f} s")
     traffic.open_flows(60)
     traffic.audit_flows()
