@@ -7,9 +7,9 @@
 | 2002000328, 5002000648 | The usage checker forgot that a reply's original had reached a replica other than the owner | The checker | `UsageCheckerTest.CopyOfAReplyThatABuddyRelaysLateIsNotRequired` |
 | 2517301929 | An owner relayed a reply in a handoff, a cut lost it, and the owner took the slice back and delivered its copy | The checker | `UsageCheckerTest.CopyOfAReplyWhoseRelayIsLostInAHandoffIsNotRequired` |
 | 7517301025 | A datagram was lost 0.27 s after its flow had opened a new session | The checker | `CheckersTest.CopyNeedsARetryOnlyAtTheStartOfASessionWithTheSameEndpoint` |
-| 4517301155 | After a restore, a restarted owner recorded a buddy that had discarded its table | The gateway, open | `RestoredRecordTest.RestartedOwnerRecordsNoBuddyThatHasDiscardedItsTable` |
+| 4517301155 | After a restore, a restarted owner recorded a buddy that had discarded its table | The gateway | `RestoredRecordTest.RestartedOwnerRecordsNoBuddyThatHasDiscardedItsTable` |
 | 4002000539 | [Owners swap while five cuts last](amplified-seeds.md#failures-among-the-20000-seeds-of-070) | The gateway, open | `OpenFaultIssuesTest.BuddyWithoutStoreRepliesLeavesTheSliceToALiveOwner` |
-| 4000002015 | [Replicas that reboot while etcd is empty keep their leases](long-lease.md#limits) | The gateway, open | `OpenFaultIssuesTest.ReplicasThatRebootWhileTheStoreIsEmptyReturnTheirLeases` |
+| 4000002015 | [Replicas that reboot while etcd is empty keep their leases](bug-lease-of-a-lost-registration.md) | The gateway | `OpenFaultIssuesTest.ReplicasThatRebootWhileTheStoreIsEmptyReturnTheirLeases` |
 
 The first four seeds pass with the corrected checkers on the otherwise unchanged source, and both `UsageCheckerTest` cases fail with the old one.
 
@@ -39,4 +39,6 @@ B knows another record of that generation, so it writes nothing back. Until A ha
 No flow broke in either. A crash of A meanwhile was not tried, and would leave no recorded replica with a table.
 Without the restart, A repeats its proposal and the scenario passes.
 
-**Not fixed.** The new process would have to adopt the pending proposal and its learner's stream, which it does not save.
+**Fix.** While that doubt lasts, the new process sends its record to the old buddy, which answers with the later one if it has been replaced.
+
+**What stays.** If B is unreachable too, A cannot know. Adopting the pending proposal would not be enough, because a failed learner also makes an owner rewrite the record.

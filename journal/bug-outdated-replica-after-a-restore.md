@@ -23,3 +23,17 @@ stopped, half of the slices never got an owner. It now does, although that machi
 **What stays.** The fork remains possible if etcd keeps its id, as a copied data directory does, or if the only witnesses that answer are outdated too (`RestartAndStoreLossTest.OutdatedWitnessAllowsNoTakeover`).
 
 **Tests.** `StoreLossTest.ReplacedBuddy*`, `RestartAndStoreLossTest.RebootedOwnerIsAWitnessOfItsTakeover`.
+
+## An outdated shard that starts first
+
+A model tester started a shard that had crashed before the loss together with a rebooted one, 5 s before the others. With that empty witness it took four slices over, and gave the four that it had owned a new buddy.
+
+**Fix.** A process whose tables are older than the restore changes no slice record until all members run, or most run with their tables, or 60 s have passed. The current shards have then written their records back.
+It detects the restore by the cluster id, or by a lower revision than its own. Established flows need no write, so they do not wait.
+
+**Rejected.** Not counting an empty witness, which brings back the stall of three shards, and does not stop the outdated owner. A majority of any shards, which two rebooted ones and the outdated one are.
+A wait without an end: if half of the machines are lost with etcd, only their forced removal would end it, which loses their slices' sessions. For the same reason a shard that has kept running does not wait.
+
+**Cost.** If half of the shards have no tables and one stays down, a slice that has lost a replica admits no flow for that minute.
+
+**Tests.** `test_outdated_and_rebooted_shards_wait_for_the_current_ones`, `OutdatedShardTest`, `RestartAndStoreLossTest.RestartedBuddyTakesOverOnceMostShardsRunOrTheBarrierEnds`.

@@ -49,7 +49,6 @@ A copy of 0.7.0 has no reservations, so they are derived from the VM records tha
 **Cost.** The copy is up to twice as large. A start reads the slices and the map once more. Wiping etcd no longer makes a new cluster, unless the pinned tables go too.
 
 **What stays.** If no shard and no API instance survives, a backup has the old tokens and rules. A branch between maps that 0.7.0 wrote shows only in the slice ids.
-One superseded slice makes a shard start without all of its tables, which reset 200 of 200 connections where 0.7.0 lost up to 47. It should drop only that slice, but a record may still name the same incarnation there.
-An outdated shard that starts before the reopening can still revive a grant (`SeedTest.RevivesNoRevokedTokenBeforeTheReopening`).
+Two more regressions have their own entries: [a shard that dropped all of its tables](bug-superseded-slice-discards-all-tables.md), and [a revived grant](bug-outdated-shard-revives-a-grant.md).
 
 **Tests.** `test_saved_records.py`, `SeedTest`, `ShardSaverTest`, `RestartAndStoreLossTest`.

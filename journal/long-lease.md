@@ -92,6 +92,5 @@ All came from one gap: a host uses a former replica without knowing it. [Flow ta
 - A replica that gets a snapshot, and an owner that restarts, no longer know which sessions are older than a listed replacement. They retain all that exist then. A restart also restarts the wait.
 - Any later return or change of owner within the lease restarts a dormant session's idle timeout.
 - If etcd fails between a proposal and its answer while the buddy works, all of the slice's sessions are retained until etcd answers or the lease ends. Its new flows are referred once the ports run out.
-- If etcd has lost a shard's previous registration, only an owner that had seen it accepts that shard's restart as a return.
-  In seed 4000002015 both replicas reboot meanwhile, so their leases of an hour must expire, and the seed fails its final wait. The fix is a digest of each replica's machine in the slice record, which shards write back.
+- If etcd has lost a shard's previous registration, its restart counts as a return only once [a shard that has seen it](bug-lease-of-a-lost-registration.md) runs.
 - If etcd loses its data and no shard writes the record back, the list is lost too, and `slice reopen` relies on the operator.

@@ -126,8 +126,7 @@ bool IsReopenedBeforeTheLeaseEnds(bool loses_store_data) {
 
 TEST(OpenFaultIssuesTest, ReplicasThatRebootWhileTheStoreIsEmptyReturnTheirLeases) {
   ASSERT_TRUE(IsReopenedBeforeTheLeaseEnds(/*loses_store_data=*/false));
-  const bool is_reopened = IsReopenedBeforeTheLeaseEnds(/*loses_store_data=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_reopened), "is_reopened");
+  EXPECT_TRUE(IsReopenedBeforeTheLeaseEnds(/*loses_store_data=*/true));
 }
 
 // A gateway that ignores pings at random can ignore such a run of one shard's, and no other's.

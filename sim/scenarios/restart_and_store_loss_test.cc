@@ -2,6 +2,7 @@
 
 #include <gtest/gtest-spi.h>
 
+#include "replication/restore_barrier.h"
 #include "sim/scenarios/ownership_scenario.h"
 
 namespace shardnat::sim {
@@ -47,6 +48,80 @@ TEST(RestartAndStoreLossTest, RebootedOwnerIsAWitnessOfItsTakeover) {
   ASSERT_TRUE(sim.WaitForRole(kShardB, replication::Role::kOwner));
   sim.RunFor(1s);
   sim.AuditAllFlows();
+}
+
+// B stops and is replaced. After the restore it starts first, together with the rebooted C.
+class OutdatedShardTest : public testing::Test {
+ protected:
+  OutdatedShardTest() {
+    const store::MemoryStore backup = sim_.store().TakeBackup();
+    sim_.IsolateFromStore({kShardB});
+    sim_.cluster().PauseNode(kShardB);
+    sim_.RunFor(3s);
+    sim_.ConnectFlows(20);
+    sim_.cluster().CrashNode(kShardC);
+    sim_.RunFor(3s);
+    sim_.network().RemoveAllRules();
+    sim_.CutLinks({kAllShards}, {kStore});
+    for (const Node shard : kCurrentShards) sim_.cluster().PauseNode(shard);
+    sim_.cluster().RestartProcess(kShardB);
+    sim_.cluster().PauseNode(kShardB);
+    sim_.RunFor(3s);
+    sim_.replica_checker().StartStoreRepair();
+    sim_.store().RestoreBackup(backup);
+    sim_.network().RemoveAllRules();
+    sim_.cluster().StartNode(kShardC);
+    sim_.cluster().RestartProcess(kShardB);
+  }
+
+  bool HasChangedASlice() {
+    const store::ReplicaId rebooted{
+        kShardC.ToShardId(),
+        sim_.store().state()->registrations.Find(kShardC.ToShardId())->incarnation};
+    const auto& slices = sim_.store().state()->slices;
+    return std::any_of(slices.begin(), slices.end(), [&](const auto& entry) {
+      return entry.second.owner.shard == kShardB.ToShardId() && entry.second.buddy == rebooted;
+    });
+  }
+
+  static constexpr std::array kCurrentShards = {kShardA, kShardD, Node::Shard(4)};
+
+  OwnershipScenario sim_{{.shard_count = 5}};
+};
+
+TEST_F(OutdatedShardTest, WaitsForTheCurrentShards) {
+  EXPECT_FALSE(sim_.RunUntil([&] { return HasChangedASlice(); }, 10s));
+  for (const Node shard : kCurrentShards) sim_.cluster().RestartProcess(shard);
+  ASSERT_TRUE(sim_.WaitUntilHealthy());
+  sim_.replica_checker().FinishStoreRepair(*sim_.store().state());
+  sim_.AuditAllFlows();
+}
+
+// The owner's machine is lost together with the store, and `other_lost_shards` too.
+Duration MeasureTakeoverAfterARestore(const std::vector<Node>& other_lost_shards) {
+  OwnershipScenario sim({.shard_count = 5});
+  sim.ConnectFlows(20);
+  const store::MemoryStore backup = sim.store().TakeBackup();
+  sim.CutLinks({kAllShards}, {kStore});
+  sim.cluster().CrashNode(kShardA);
+  for (const Node shard : other_lost_shards) sim.cluster().CrashNode(shard);
+  sim.cluster().RestartProcess(kShardB);
+  sim.RunFor(1s);
+  sim.store().RestoreBackup(backup);
+  sim.network().RemoveAllRules();
+  const Time restore_time = sim.now();
+  EXPECT_TRUE(sim.WaitForRole(kShardB, replication::Role::kOwner, 70s));
+  const Duration duration = sim.now() - restore_time;
+  sim.RunFor(3s);
+  sim.AuditAllFlows();
+  return duration;
+}
+
+TEST(RestartAndStoreLossTest, RestartedBuddyTakesOverOnceMostShardsRunOrTheBarrierEnds) {
+  EXPECT_LT(MeasureTakeoverAfterARestore({kShardC}), 3s);
+  const Duration duration = MeasureTakeoverAfterARestore({kShardC, kShardD});
+  EXPECT_GE(duration, replication::kRestoreBarrierTimeout);
+  EXPECT_LT(duration, replication::kRestoreBarrierTimeout + 3s);
 }
 
 // B and C are cut off before D replaces B. Only they reach the restored store. A known issue.

@@ -9,7 +9,8 @@ namespace {
 
 // The store applies A's replacement of B by C, but only B hears of it, and discards its table.
 // After the restore A reaches the store first.
-std::unique_ptr<OwnershipScenario> RestoreBackupOfAnUnansweredReplacement(bool restarts_owner) {
+std::unique_ptr<OwnershipScenario> RestoreBackupOfAnUnansweredReplacement(bool restarts_owner,
+                                                                          bool reaches_buddy) {
   auto sim = std::make_unique<OwnershipScenario>();
   sim->ConnectFlows(1);
   const store::MemoryStore backup = sim->store().TakeBackup();
@@ -23,12 +24,14 @@ std::unique_ptr<OwnershipScenario> RestoreBackupOfAnUnansweredReplacement(bool r
   sim->RunFor(200ms);
   sim->network().RemoveAllRules();
   sim->CutLinks({kAllShards}, {kStore});
+  if (!reaches_buddy) sim->CutLinks({kShardA}, {kShardB});
   sim->RunFor(1s);
 
   sim->store().RestoreBackup(backup);
   sim->replica_checker().StartStoreRepair();
   sim->network().RemoveAllRules();
   sim->IsolateFromStore({kShardB, kShardC, kShardD});
+  if (!reaches_buddy) sim->CutLinks({kShardA}, {kShardB});
   sim->RunFor(1s);
   sim->network().RemoveAllRules();
   sim->RunFor(1s);
@@ -38,8 +41,15 @@ std::unique_ptr<OwnershipScenario> RestoreBackupOfAnUnansweredReplacement(bool r
 }
 
 TEST(RestoredRecordTest, RestartedOwnerRecordsNoBuddyThatHasDiscardedItsTable) {
-  RestoreBackupOfAnUnansweredReplacement(/*restarts_owner=*/false);
-  auto sim = RestoreBackupOfAnUnansweredReplacement(/*restarts_owner=*/true);
+  for (const bool restarts_owner : {false, true}) {
+    RestoreBackupOfAnUnansweredReplacement(restarts_owner, /*reaches_buddy=*/true);
+  }
+}
+
+// A known issue.
+TEST(RestoredRecordTest, RestartedOwnerRecordsNoUnreachableBuddyThatHasDiscardedItsTable) {
+  auto sim =
+      RestoreBackupOfAnUnansweredReplacement(/*restarts_owner=*/true, /*reaches_buddy=*/false);
   EXPECT_NONFATAL_FAILURE(sim.reset(), "shard-1, a recorded replica of slice 0, lacks");
 }
 

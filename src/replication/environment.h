@@ -100,6 +100,7 @@ struct Context {
   uint32_t outgoing_snapshot_count = 0;
   // The mean round trip to this worker's followers while it has no snapshot in progress.
   Duration idle_round_trip_time{};
+  bool is_awaiting_shards = false;  // See RestoreBarrier.
 };
 
 }  // namespace shardnat::replication

@@ -171,7 +171,8 @@ std::optional<Promotion> Follower::Reconcile(Time now) {
 std::optional<Promotion> Follower::FindPromotion(Time now) {
   const store::SliceRecord& record = records_.record();
   if (resumed_ && resumed_->owned_epoch == record.epoch) return ResumeOwnership(now);
-  if (record.epoch == record.initial_epoch) return StartEmpty();
+  // With a buddy, this replica has already owned the slice, and has discarded that table.
+  if (record.epoch == record.initial_epoch && !record.buddy) return StartEmpty();
   if (!has_table_ || !record.buddy) return std::nullopt;
 
   handoff_start_ = std::min(handoff_start_, now);
@@ -198,6 +199,9 @@ std::optional<Promotion> Follower::ResumeOwnership(Time now) {
   const store::SliceRecord& record = records_.record();
   // The proposed learner may become the buddy, and this process cannot wait for its acks.
   if (resumed_->proposal_generation == record.generation) {
+    // A buddy that the proposal has replaced answers with that record, which the store may lose.
+    if (record.buddy && notice_timer_.ConsumeExpiry(now))
+      Send(record.buddy->shard, RecordNotice{record});
     if (records_.CanWrite(now)) records_.SubmitForcedWrite(now);
     return std::nullopt;
   }

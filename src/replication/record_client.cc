@@ -144,7 +144,14 @@ void RecordClient::RequestRead() {
   if (!read_.id) needs_read_ = true;
 }
 
-bool RecordClient::CanWrite(Time now) const { return !repair_ && now >= GetNextSubmitTime(write_); }
+bool RecordClient::CanWrite(Time now) const {
+  // An answer can reveal a restore before the watch does.
+  const store::ClusterState& state = context_.environment.GetClusterState();
+  const bool is_restored =
+      state.is_seed && state.store_id != 0 && store_id_ != 0 && store_id_ != state.store_id;
+  return !repair_ && now >= GetNextSubmitTime(write_) && !context_.is_awaiting_shards &&
+         !is_restored;
+}
 
 bool RecordClient::HasRecentAnswer(Time now) const {
   return now <= last_answer_time_ + context_.settings.store_retry_interval;

@@ -77,7 +77,11 @@ void Replica::Handle(Time /*now*/, store::ReplicaId sender, const Release& relea
   if (follower_) follower_->HandleRelease(sender, release);
 }
 
-void Replica::Handle(Time now, store::ReplicaId /*sender*/, const RecordNotice& notice) {
+void Replica::Handle(Time now, store::ReplicaId sender, const RecordNotice& notice) {
+  if (sender == notice.record.owner && !records_.IsRecorded() &&
+      store::MayDescendFrom(GetRecord(), notice.record)) {
+    SendMessage(context_, GetRecord().id, sender.shard, RecordNotice{GetRecord()});
+  }
   records_.Learn(notice.record);
   if (follower_) follower_->HandleRecordNotice(notice);
   Reconcile(now);

@@ -249,7 +249,7 @@ absl::StatusOr<std::optional<shard::SavedShard>> ShardServer::FindNeededTables()
     return std::nullopt;
   };
   if (!saved.ok()) return discard_tables(saved.status());
-  const store::ClusterStatePointer& seed = (*saved)->cluster_state;
+  const store::ClusterStatePointer seed = (*saved)->cluster_state;
   if (!(*saved)->IsNeeded(*seed)) {
     // The machine of a removed shard may join another cluster, which has no map yet.
     if (GetMembership(*seed, (*saved)->identity.settings.shard) == store::Membership::kRemoved)
@@ -259,7 +259,10 @@ absl::StatusOr<std::optional<shard::SavedShard>> ShardServer::FindNeededTables()
     if (stored.ok() && store::WasResetAfterSeed(**stored, *seed)) return std::nullopt;
   }
   // The seed may be the cause of the crashes.
-  if (!has_crashed_twice) etcd_->SeedWatch(seed);
+  if (!has_crashed_twice) {
+    etcd_->SeedWatch(seed);
+    seed_incarnation_ = (*saved)->identity.incarnation;
+  }
   if ((*saved)->identity.settings != identity_.settings) {
     return discard_tables(MakeFailedPrecondition("listen, workers, prefix or ports has changed"));
   }
@@ -276,6 +279,13 @@ absl::StatusOr<std::optional<shard::SavedShard>> ShardServer::FindNeededTables()
   absl::Status seed_status = state->seed_status;
   seed_status.Update(store::CheckSeed(*state, *seed));
   if (!seed_status.ok()) return discard_tables(seed_status);
+  for (const SliceId id : (*saved)->DiscardSupersededSlices(*state)) {
+    GetEventSink().ReportEvent(
+        {Event::Severity::kWarning, "tables_discarded",
+         fmt::format("starting without the previous process's table of slice {}: it has been "
+                     "reset and reopened since etcd lost records",
+                     ToString(state->slices.Find(id)->prefix))});
+  }
   return (*saved)->IsNeeded(*state) ? saved : std::nullopt;
 }
 
@@ -289,9 +299,10 @@ void ShardServer::AbandonTables(const absl::Status& cause) {
 }
 
 // Meanwhile the other shards see a paused one, so none concludes that both replicas are lost.
-absl::Status ShardServer::WaitUntilUnneeded(const shard::SavedShard& saved) {
+absl::Status ShardServer::WaitUntilUnneeded(shard::SavedShard& saved) {
   while (true) {
     const auto state = etcd_->WaitForWatch(/*revision=*/0, kResumptionStoreTimeout);
+    if (state.ok()) saved.DiscardSupersededSlices(**state);
     if (!saved.IsNeeded(*state.value_or(saved.cluster_state))) return absl::OkStatus();
     const std::string message = fmt::format(
         "two processes have crashed with the saved tables, and a slice still needs them. Waiting "
@@ -332,6 +343,8 @@ absl::Status ShardServer::RegisterResumption(Duration timeout) {
   RETURN_IF_ERROR(watched->seed_status);
   store::ShardRegistration registration = MakeRegistration(GetConfig());
   registration.incarnation = identity_.incarnation;
+  registration.restart_count = identity_.restart_count;
+  registration.seed_incarnation = seed_incarnation_;
   const auto plan_resumption = [&](const store::ClusterState& state) {
     prefix_history_->CompleteRegistration(state, registration);
     return store::PlanResumption(state, registration);
@@ -421,6 +434,7 @@ absl::StatusOr<store::ClusterStatePointer> ShardServer::RegisterIncarnation() {
       has_predecessor = state.registrations.Find(registration.id) != nullptr &&
                         state.intents.Find(registration.id) != nullptr;  // A spare logs nothing.
     }
+    registration.seed_incarnation = state.seed_status.ok() ? seed_incarnation_ : 0;
     prefix_history_->CompleteRegistration(state, registration);
     return store::PlanRegistration(state, registration);
   };

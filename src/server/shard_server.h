@@ -62,7 +62,7 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   // Returns nullopt unless this process must continue from the previous one's tables.
   absl::StatusOr<std::optional<shard::SavedShard>> FindNeededTables();
   // Returns an error on SIGTERM.
-  absl::Status WaitUntilUnneeded(const shard::SavedShard& saved);
+  absl::Status WaitUntilUnneeded(shard::SavedShard& saved);
   // Returns the state of etcd, or the saved one if etcd does not answer.
   store::ClusterStatePointer ResumeIncarnation(const shard::SavedShard& saved);
   absl::Status RegisterResumption(Duration timeout);
@@ -122,7 +122,8 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   std::optional<UsageCollector> usage_collector_;
   std::unique_ptr<usage::UsageService> usage_;
   shard::TableIdentity identity_;
-  Time resumption_time_ = kNever;  // Until the process has run for long enough with its tables.
+  Incarnation seed_incarnation_ = 0;  // See store::ShardRegistration.
+  Time resumption_time_ = kNever;     // Until the process has run for long enough with its tables.
   bool is_registered_ = false;
   bool has_xdp_sockets_ = true;
   std::string adapted_timing_;

@@ -99,6 +99,16 @@ void AddNewerRecords(const store::RecordTable<Record>& source, store::RecordTabl
   table.Put(records);
 }
 
+template <typename Record>
+bool HasLostRecord(const store::RecordTable<Record>& previous,
+                   const store::RecordTable<Record>& table) {
+  bool has_lost_record = false;
+  table.VisitChangesSince(previous, [&](const Record* /*known*/, const Record* record) {
+    has_lost_record |= record == nullptr;
+  });
+  return has_lost_record;
+}
+
 // Encodes the records in which `state` differs from `previous`.
 std::string EncodeChanges(const store::ClusterState& previous, const store::ClusterState& state) {
   proto::SavedClusterState message;
@@ -156,29 +166,40 @@ bool SavedShard::IsNeeded(const store::ClusterState& state) const {
   const store::ReplicaId self{identity.settings.shard, identity.incarnation};
   const store::ShardRegistration* registration = state.registrations.Find(self.shard);
   if (registration != nullptr && registration->incarnation > self.incarnation) return false;
-  // The table's record would replace one under which others may have admitted flows since a
-  // restore.
-  const auto is_superseded = [&](const SavedHostedSlice& slice) {
-    const store::SliceRecord& record = slice.resumption.saved.record;
-    const store::SliceRecord* stored = state.slices.Find(record.id);
-    return stored != nullptr && store::IsNewer(record, *stored) &&
-           WasWrittenAfterSeed(*stored, *cluster_state) && !MayHaveLostFlows(state, *stored);
-  };
   const auto is_needed = [&](const SavedHostedSlice& slice) {
     const store::SliceRecord* record = &slice.resumption.saved.record;
     const store::SliceRecord* stored = state.slices.Find(record->id);
     if (stored != nullptr && store::MayDescendFrom(*stored, *record)) record = stored;
     return slice.table && !record->removed && (record->owner == self || record->buddy == self);
   };
-  bool has_needed_table = false;
-  for (const std::vector<SavedHostedSlice>& worker_slices : slices) {
-    for (const SavedHostedSlice& slice : worker_slices) {
-      if (!is_needed(slice)) continue;
-      if (is_superseded(slice)) return false;
-      has_needed_table = true;
-    }
+  return std::ranges::any_of(slices, [&](const std::vector<SavedHostedSlice>& worker_slices) {
+    return std::ranges::any_of(worker_slices, is_needed);
+  });
+}
+
+std::vector<SliceId> SavedShard::DiscardSupersededSlices(const store::ClusterState& state) {
+  std::vector<store::SliceRecord> records;
+  std::vector<SliceId> ids;
+  for (std::vector<SavedHostedSlice>& worker_slices : slices) {
+    std::erase_if(worker_slices, [&](const SavedHostedSlice& slice) {
+      const store::SliceRecord& record = slice.resumption.saved.record;
+      const store::SliceRecord* stored = state.slices.Find(record.id);
+      // Without a reset, the order of the records decides, as it does for running replicas.
+      if (stored == nullptr || stored->reset_count == 0 || record.removed ||
+          !store::IsNewer(record, *stored) || !WasWrittenAfterSeed(*stored, *cluster_state) ||
+          MayHaveLostFlows(state, *stored)) {
+        return false;
+      }
+      records.push_back(*stored);
+      ids.push_back(record.id);
+      return true;
+    });
   }
-  return has_needed_table;
+  // The workers may start with this state, and would write its records back too.
+  auto next_state = std::make_shared<store::ClusterState>(*cluster_state);
+  next_state->slices.Put(std::move(records));
+  cluster_state = std::move(next_state);
+  return ids;
 }
 
 ShardSaver::ShardSaver(const fastpath::TableSet& tables, const TableIdentity& identity)
@@ -195,7 +216,10 @@ void ShardSaver::SaveClusterState(const store::ClusterStatePointer& stored,
   store::ClusterState state = *stored;
   AddNewerRecords(applied->tenants, state.tenants);
   AddNewerRecords(applied->rules, state.rules);
-  if (log_.IsRewriteDue() || saved_state_.revision == 0) {
+  // The watch's first state lacks the grants of an unconfirmed seed, and no append removes a key.
+  if (log_.IsRewriteDue() || saved_state_.revision == 0 ||
+      HasLostRecord(saved_state_.tokens, state.tokens) ||
+      HasLostRecord(saved_state_.rules, state.rules)) {
     const std::string encoded = EncodeChanges({}, state);
     log_.StartRewrite();
     for (const Bytes bytes : SplitIntoRecords(AsBytes(encoded)))

@@ -48,6 +48,9 @@ struct SavedShard {
   // Whether a slice may still need one of the tables, according to them and to the store's `state`.
   // Otherwise the process can start as a new incarnation.
   bool IsNeeded(const store::ClusterState& state) const;
+  // Removes each slice whose saved record would replace one of `state` that has been reset and
+  // reopened since a restore. Returns their ids.
+  std::vector<SliceId> DiscardSupersededSlices(const store::ClusterState& state);
 
   TableIdentity identity;
   // It lets the process start without the store, and is the seed of its watch.

@@ -60,6 +60,42 @@ TEST_F(ShardSaverTest, AppendsChangesAndRewritesOnlyAfterGrowth) {
   });
 }
 
+TEST_F(ShardSaverTest, ForgetsTheGrantsThatTheStateHasLost) {
+  store_.AddShard(0);
+  for (uint64_t number = 0; number < 500; ++number) AttachVm(number);
+  auto seed = std::make_shared<store::ClusterState>(store_.state());
+  seed->rules.Put({{.id = store::RuleId{1}, .generation = 1}});
+  saver_.SaveClusterState(seed, seed);
+  ASSERT_EQ(ReadShard().value().cluster_state->rules.size(), 1);
+  SaveState();
+  EXPECT_EQ(ReadShard().value().cluster_state->rules.size(), 0);
+}
+
+TEST_F(ShardSaverTest, OnlyASupersededSliceIsDiscarded) {
+  constexpr SliceId kSupersededSlice{1};
+  store_.AddShard(0);
+  SavedShard saved{.identity = {.incarnation = 100},
+                   .cluster_state = std::make_shared<store::ClusterState>(store_.state()),
+                   .slices = {{}}};
+  for (const auto& [id, record] : store_.state().slices) {
+    SavedHostedSlice slice{.resumption = {{record}}, .table = nat::SavedTable()};
+    slice.resumption.saved.record.epoch += 2;
+    saved.slices[0].push_back(std::move(slice));
+  }
+  store_.AddShard(1);
+  for (const SliceId id : {kSupersededSlice, SliceId{2}}) {
+    store_.Apply(store::PlanSliceReset(store_.state(), id, ShardId{1}));
+  }
+  store_.Apply(store::PlanSliceReopening(store_.state(), kSupersededSlice, /*initial_epoch=*/2));
+  const store::ClusterState& restored = store_.state();
+
+  EXPECT_EQ(saved.DiscardSupersededSlices(restored), std::vector{kSupersededSlice});
+  EXPECT_EQ(saved.slices[0].size(), 3);
+  EXPECT_EQ(*saved.cluster_state->slices.Find(kSupersededSlice),
+            *restored.slices.Find(kSupersededSlice));
+  EXPECT_TRUE(saved.IsNeeded(restored));
+}
+
 TEST_F(ShardSaverTest, ObsoleteTablesAreNotRead) {
   store_.AddShard(0);
   SaveState();

@@ -393,6 +393,8 @@ Time ShardWorker::RunControlStep(InputState input_state) {
   Time deadline = context_.data_path.detaches().Poll(now, [&](VmId vm) {
     for (const auto& [id, slice] : slices_) slice->slice().HandleDetach(vm);
   });
+  deadline = std::min(
+      deadline, restore_barrier_.Poll(now, context_.replicas, static_cast<SliceId>(worker_index_)));
   deadline = std::min(deadline, RunSliceTimers(input_state));
   for (auto entry = slices_.begin(); entry != slices_.end();) {
     HostedSlice& slice = *entry->second;

@@ -4,6 +4,7 @@
 
 #include "absl/container/btree_map.h"
 #include "base/node_core.h"
+#include "replication/restore_barrier.h"
 #include "shard/hosted_slice.h"
 #include "shard/store_repairer.h"
 #include "shard/tenant_exchange.h"
@@ -111,6 +112,7 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler, private Da
   Random random_;
   WorkerContext context_;
   StoreRepairer store_repairer_;
+  replication::RestoreBarrier restore_barrier_;
   TenantExchange tenant_exchange_;
   SliceTable slices_;
   std::vector<HostedSlice*> slices_by_id_;  // Spares each packet a search of `slices_`.

@@ -198,6 +198,8 @@ void SetFirstLocalIncarnation(const ShardRegistration* previous, ShardRegistrati
   const bool is_same_machine = previous != nullptr && !registration.machine_id.empty() &&
                                previous->machine_id == registration.machine_id &&
                                previous->endpoint == registration.endpoint;
+  registration.lost_local_incarnations =
+      is_same_machine ? previous->lost_local_incarnations : IncarnationRange();
   registration.first_local_incarnation =
       is_same_machine ? previous->first_local_incarnation : registration.incarnation;
 }

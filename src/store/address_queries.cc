@@ -33,6 +33,20 @@ std::vector<Ipv4Prefix> ListPrefixes(const ClusterState& state, const SliceRecor
   return prefixes;
 }
 
+SliceKind InferGroupKind(const ClusterState& state, const SliceRecord& group) {
+  const placement::SliceEntry* entry = state.map ? state.map->FindSlice(group.id) : nullptr;
+  if (entry == nullptr || entry->weight == 0) return SliceKind::kDedicatedGroup;
+  for (const auto& [prefix, id] : GetAddressBlocks(state)) {
+    if (id != group.id) continue;
+    for (auto address = state.addresses.FindLowerBound(ToAddressId(prefix.base));
+         address != state.addresses.end() && prefix.Contains(ToAddress(address->first));
+         ++address) {
+      if (!address->second.allocations.empty()) return SliceKind::kDedicatedGroup;
+    }
+  }
+  return SliceKind::kSharedGroup;
+}
+
 const SliceRecord* FindSliceOfAddress(const ClusterState& state, Ipv4Address address) {
   const std::span<const AddressBlock> blocks = GetAddressBlocks(state);
   const auto next =

@@ -28,6 +28,10 @@ Revision GetAddressPoolRevision(const ClusterState& state);
 // All prefixes of `slice`, starting with that of its record.
 std::vector<Ipv4Prefix> ListPrefixes(const ClusterState& state, const SliceRecord& slice);
 
+// For a group whose record lacks its kind. It is dedicated unless it has buckets and none of its
+// addresses was ever allocated.
+SliceKind InferGroupKind(const ClusterState& state, const SliceRecord& group);
+
 // Returns null if `address` is in no slice, or only in removed ones.
 const SliceRecord* FindSliceOfAddress(const ClusterState& state, Ipv4Address address);
 // Like FindSliceOfAddress(), but fails with kNotFound.

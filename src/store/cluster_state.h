@@ -51,6 +51,8 @@ struct ClusterState {
   bool is_seed = false;
   // Why the process has ignored its seed.
   absl::Status seed_status;
+  // Those of the seed, if the store has been restored or replaced since it was saved.
+  std::vector<ReplicaId> members_before_restore;
 };
 
 // Calls `visit` with each table of `first` and the same table of `second`.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/number.h"
+#include "store/address_queries.h"
 #include "store/keys.h"
 #include "store/seed.h"
 
@@ -26,8 +27,17 @@ Record SelectNewest(const Record& stored, const Record& known) {
   return stored.generation >= known.generation ? stored : known;
 }
 
+// A shard that registers while the store lacks `known` cannot tell that it has ended those leases.
 ShardRegistration SelectNewest(const ShardRegistration& stored, const ShardRegistration& known) {
-  return stored.incarnation >= known.incarnation ? stored : known;
+  if (stored.incarnation < known.incarnation) return known;
+  ShardRegistration merged = stored;
+  if (!stored.SharesMachineWith(known) || known.first_local_incarnation == 0) return merged;
+  const IncarnationRange range =
+      stored.first_local_incarnation > known.incarnation
+          ? IncarnationRange{known.first_local_incarnation, known.incarnation}
+          : known.lost_local_incarnations;
+  if (range.last > stored.lost_local_incarnations.last) merged.lost_local_incarnations = range;
+  return merged;
 }
 
 // The replicas may never have heard of `known`, and have committed sessions under `stored`.
@@ -87,23 +97,13 @@ ClusterStatePointer ClusterStateBuilder::ApplyChanges(Revision revision,
                                                       std::span<const KeyValue> entries) {
   state_.revision = revision;
   MergeEntries(entries);
-  if (const ClusterStatePointer seed = std::exchange(seed_, nullptr)) {
-    state_.seed_status = CheckSeed(state_, *seed);
-    // The cluster has admitted flows without the seed's map, or may have lost a revocation.
-    if (state_.seed_status.ok() && WasReopenedAfterSeed(state_, *seed)) {
-      ClusterStateBuilder merged = *this;
-      merged.MergeSeed(*seed);
-      const auto is_unsafe = [this](const auto& repair) {
-        const std::string& key = repair.first;
-        return !repairs_.contains(key) && (key == kMapKey || key.starts_with(kTokenKeyPrefix) ||
-                                           key.starts_with(kRuleKeyPrefix));
-      };
-      if (std::ranges::any_of(merged.repairs_, is_unsafe)) {
-        state_.seed_status =
-            absl::FailedPreconditionError("slices have been reopened since etcd lost records");
-      }
-    }
-    if (state_.seed_status.ok()) MergeSeed(*seed);
+  if (!std::exchange(checked_slices_, state_.slices).SharesStorageWith(state_.slices))
+    RestoreGroupKinds();
+  if (const ClusterStatePointer seed = std::exchange(seed_, nullptr)) ApplySeed(*seed);
+  if (unconfirmed_seed_ && IsSeedConfirmed(state_, *unconfirmed_seed_)) {
+    MergeSeedRecords(unconfirmed_seed_->tokens, state_.tokens);
+    MergeSeedRecords(unconfirmed_seed_->rules, state_.rules);
+    unconfirmed_seed_.reset();
   }
   auto snapshot = std::make_shared<ClusterState>(state_);
   for (const auto& [key, repair] : repairs_) snapshot->repairs.push_back(repair);
@@ -130,6 +130,7 @@ void ClusterStateBuilder::MergeEntries(std::span<const KeyValue> entries) {
   MergeRecords(latest, kRuleKeyPrefix, DecodeRuleRecord, state_.rules);
   MergeRecords(latest, kAddressPoolKeyPrefix, DecodeAddressPool, state_.address_pools);
   MergeRecords(latest, kAddressKeyPrefix, DecodeAddressRecord, state_.addresses);
+  const RecordTable<SliceRecord> previous_slices = state_.slices;
   MergeRecords(latest, kSliceKeyPrefix, DecodeSliceRecord, state_.slices);
 
   const RecordTable<ReleaseRecord> previous_releases = state_.releases;
@@ -139,6 +140,45 @@ void ClusterStateBuilder::MergeEntries(std::span<const KeyValue> entries) {
   if (map_entry != latest.end() || !state_.releases.SharesStorageWith(previous_releases)) {
     ApplyReleases();
   }
+  UpholdRemovals(previous_slices);
+}
+
+// Outdated replicas can have written more versions of a slice than its removal has.
+void ClusterStateBuilder::UpholdRemovals(const RecordTable<SliceRecord>& known_slices) {
+  std::vector<SliceRecord> records;
+  state_.slices.VisitChangesSince(known_slices, [&](const auto* known, const auto* stored) {
+    if (known == nullptr || stored == nullptr || !known->removed || stored->removed ||
+        known->prefix != stored->prefix || !stored_map_ || stored_map_->FindSlice(stored->id)) {
+      return;
+    }
+    SliceRecord& record = records.emplace_back(*stored);
+    record.epoch = std::max(stored->epoch, known->epoch);
+    record.generation = std::max(stored->generation, known->generation) + 1;
+    record.removed = true;
+    record.inherits_lost_flows = true;
+  });
+  RepairSlices(std::move(records));
+}
+
+// Release 0.6.0 drops the kind from each record that it writes.
+void ClusterStateBuilder::RestoreGroupKinds() {
+  std::vector<SliceRecord> records;
+  for (const AddressBlock& block : GetAddressBlocks(state_)) {
+    const SliceRecord* slice = state_.slices.Find(block.group);
+    if (slice == nullptr || slice->IsGroup() || slice->removed || slice->prefix != block.prefix)
+      continue;
+    SliceRecord& record = records.emplace_back(*slice);
+    ++record.generation;
+    record.kind = InferGroupKind(state_, *slice);
+  }
+  RepairSlices(std::move(records));
+}
+
+void ClusterStateBuilder::RepairSlices(std::vector<SliceRecord> records) {
+  for (const SliceRecord& record : records) {
+    ScheduleRepair(record, {.key = GetSliceKey(record.id), .revision = record.revision});
+  }
+  state_.slices.Put(std::move(records));
 }
 
 template <typename Record>
@@ -190,7 +230,43 @@ void ClusterStateBuilder::MergeMap(const KeyValue& entry) {
   }
 }
 
+void ClusterStateBuilder::ApplySeed(const ClusterState& seed) {
+  state_.seed_status = CheckSeed(state_, seed);
+  if (!state_.seed_status.ok()) return;
+  // No table of the seed's time is in use, and the operator has repeated the lost changes.
+  if (HasOutlivedSeed(state_, seed)) {
+    ClusterStateBuilder merged = *this;
+    merged.MergeSeed(seed);
+    const auto is_unsafe = [this](const auto& repair) {
+      const std::string& key = repair.first;
+      return !repairs_.contains(key) && (key == kMapKey || key.starts_with(kTokenKeyPrefix) ||
+                                         key.starts_with(kRuleKeyPrefix));
+    };
+    if (std::ranges::any_of(merged.repairs_, is_unsafe)) {
+      state_.seed_status =
+          absl::FailedPreconditionError("slices have been reopened since etcd lost records");
+      return;
+    }
+  }
+  if (state_.revision < seed.revision || (seed.store_id != 0 && seed.store_id != state_.store_id))
+    state_.members_before_restore = ListSeedMembers(seed);
+  MergeSeed(RemoveGrants(seed));
+  unconfirmed_seed_ = {.registrations = seed.registrations,
+                       .intents = seed.intents,
+                       .tokens = seed.tokens,
+                       .rules = seed.rules};
+}
+
 void ClusterStateBuilder::MergeSeed(ClusterState seed) {
+  const bool is_map_lost = GetVersion(seed.map) > GetVersion(stored_map_);
+  if (is_map_lost) stored_map_ = MergeSeedMap(state_, seed);
+  // A slice may have admitted flows in the buckets that it had released.
+  RecordTable<ReleaseRecord> releases;
+  for (const auto& [id, release] : seed.releases) {
+    const SliceRecord* stored = state_.slices.Find(id);
+    if (stored == nullptr || !WasContinuedAfterSeed(state_, *stored, seed)) releases.Put({release});
+  }
+  seed.releases = std::move(releases);
   // Replicas that have started after a restore know only the restored record, and have built on it.
   std::vector<SliceRecord> later_slices;
   for (const auto& [id, stored] : state_.slices) {
@@ -205,8 +281,8 @@ void ClusterStateBuilder::MergeSeed(ClusterState seed) {
   // Release 0.7.0 has saved none.
   if (seed.reservations.size() == 0)
     MergeSeedRecords(DeriveLostReservations(), state_.reservations);
-  if (GetVersion(seed.map) > GetVersion(stored_map_)) {
-    stored_map_ = seed.map;
+  UpholdRemovals(seed.slices);
+  if (is_map_lost) {
     ScheduleRepair(*stored_map_, {.key = std::string(kMapKey), .revision = state_.map_revision});
   }
   ApplyReleases();

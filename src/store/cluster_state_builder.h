@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <span>
 
@@ -16,7 +17,8 @@ class ClusterStateBuilder {
   explicit ClusterStateBuilder(uint64_t read_time_ms) { state_.read_time_ms = read_time_ms; }
 
   // The next state that the builder returns also has the records of `seed` that the store has
-  // lost, and their repairs, unless CheckSeed() fails or WasReopenedAfterSeed().
+  // lost, and their repairs, unless CheckSeed() fails or the store HasOutlivedSeed(). The
+  // records that give access follow once IsSeedConfirmed().
   void SetSeed(ClusterStatePointer seed) { seed_ = std::move(seed); }
 
   void SetStoreId(StoreId id) { state_.store_id = id; }
@@ -51,7 +53,12 @@ class ClusterStateBuilder {
                     RecordTable<Record>& table);
   template <typename Record>
   void ScheduleRepair(const Record& record, const KeyValue& entry);
+  // Removes each slice that `known_slices` has as removed, and that the map lacks.
+  void UpholdRemovals(const RecordTable<SliceRecord>& known_slices);
+  void RestoreGroupKinds();
+  void RepairSlices(std::vector<SliceRecord> records);
   void MergeMap(const KeyValue& entry);
+  void ApplySeed(const ClusterState& seed);
   void MergeSeed(ClusterState seed);
   template <typename Record>
   void MergeSeedRecords(const RecordTable<Record>& seed, RecordTable<Record>& table);
@@ -61,7 +68,9 @@ class ClusterStateBuilder {
 
   ClusterState state_;
   ClusterStatePointer seed_;
+  std::optional<ClusterState> unconfirmed_seed_;  // Only its members, tokens and rules.
   placement::MapPointer stored_map_;
+  RecordTable<SliceRecord> checked_slices_;  // By RestoreGroupKinds().
   // All by key.
   std::set<std::string> known_keys_;
   std::map<std::string, std::shared_ptr<const Transaction>> repairs_;

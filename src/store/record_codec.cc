@@ -211,6 +211,10 @@ Transaction::Write EncodeRecord(const ShardRegistration& record) {
   message.set_lost_timeout_ns(record.lost_timeout.count());
   message.set_machine_id(record.machine_id);
   message.set_first_local_incarnation(record.first_local_incarnation);
+  message.set_first_lost_local_incarnation(record.lost_local_incarnations.first);
+  message.set_last_lost_local_incarnation(record.lost_local_incarnations.last);
+  message.set_restart_count(record.restart_count);
+  message.set_seed_incarnation(record.seed_incarnation);
   for (const auto& [prefix, epoch] : record.lost_slices) {
     proto::Registration::LostSlice& slice = *message.add_lost_slices();
     EncodePrefix(prefix, *slice.mutable_prefix());
@@ -236,6 +240,10 @@ absl::StatusOr<ShardRegistration> DecodeShardRegistration(const KeyValue& entry)
       .lost_timeout = Duration(message.lost_timeout_ns()),
       .machine_id = message.machine_id(),
       .first_local_incarnation = message.first_local_incarnation(),
+      .lost_local_incarnations = {message.first_lost_local_incarnation(),
+                                  message.last_lost_local_incarnation()},
+      .restart_count = message.restart_count(),
+      .seed_incarnation = message.seed_incarnation(),
       .revision = entry.revision};
 }
 

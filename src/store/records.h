@@ -28,12 +28,24 @@ struct PortTiming {
 // The highest SliceRecord::initial_epoch of each slice prefix.
 using PrefixEpochs = std::map<Ipv4Prefix, Epoch>;
 
+struct IncarnationRange {
+  Incarnation first = 0;
+  Incarnation last = 0;
+
+  bool operator==(const IncarnationRange&) const = default;
+};
+
 // What a shard states about itself when it starts. It does not imply that the shard is alive.
 struct ShardRegistration {
+  bool SharesMachineWith(const ShardRegistration& other) const {
+    return !machine_id.empty() && machine_id == other.machine_id && endpoint == other.endpoint;
+  }
   // Whether `earlier` can translate nothing once this incarnation's workers run.
   bool HasDisabled(Incarnation earlier) const {
-    return first_local_incarnation != 0 && first_local_incarnation <= earlier &&
-           earlier < incarnation;
+    return (first_local_incarnation != 0 && first_local_incarnation <= earlier &&
+            earlier < incarnation) ||
+           (earlier != 0 && lost_local_incarnations.first <= earlier &&
+            earlier <= lost_local_incarnations.last);
   }
 
   ShardId id{};
@@ -52,6 +64,11 @@ struct ShardRegistration {
   std::string machine_id;  // The same after a reboot. Empty if it is unknown.
   // The shard's incarnations from this one on have run on this machine, with this `endpoint`.
   Incarnation first_local_incarnation = 0;
+  // So have these, whose registration the store had lost. Another shard has added them.
+  IncarnationRange lost_local_incarnations;
+  uint32_t restart_count = 0;  // The earlier processes of `incarnation`.
+  // The incarnation whose saved records this process has merged with the store's, or 0.
+  Incarnation seed_incarnation = 0;
 
   Revision revision = 0;
 

@@ -4,6 +4,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "store/address_actions.h"
+#include "store/keys.h"
 #include "store/testing/test_store.h"
 
 namespace shardnat::store {
@@ -25,23 +26,68 @@ class SeedTest : public testing::Test {
 
   // Returns the state of a process that starts with `seed`, and applies its repairs.
   ClusterStatePointer StartProcess(const ClusterState& seed) {
-    ClusterStateBuilder builder;
-    builder.SetSeed(std::make_shared<ClusterState>(seed));
+    builder_ = {};
+    builder_.SetSeed(std::make_shared<ClusterState>(seed));
+    return UpdateProcess();
+  }
+
+  ClusterStatePointer UpdateProcess() {
     ClusterStatePointer state =
-        builder.ApplyListing(restored_.store().revision(), restored_.store().ListChanges());
+        builder_.ApplyListing(restored_.store().revision(), restored_.store().ListChanges());
     for (const auto& repair : state->repairs) restored_.Apply(*repair);
     return state;
   }
 
-  void ResetRestoredSlice() {
-    restored_.Apply(PlanSliceReset(restored_.state(), SliceId{0}, ShardId{1}));
+  // The shard registers after the restore, with the records that it had saved.
+  void ResumeShard(uint8_t number) {
+    ShardRegistration registration = TestStore::MakeRegistration(number);
+    registration.restart_count = 1;
+    registration.seed_incarnation = registration.incarnation;
+    restored_.Apply(PlanResumption(restored_.state(), registration));
   }
 
-  void ReopenRestoredSlice() {
-    const Epoch epoch = restored_.state().slices.Find(SliceId{0})->initial_epoch;
-    restored_.Apply(PlanSliceReopening(restored_.state(), SliceId{0}, epoch));
+  void RebootShard(uint8_t number) {
+    ShardRegistration registration = TestStore::MakeRegistration(number);
+    restored_.Apply(PlanRegistration(restored_.state(), registration));
   }
 
+  void ResetRestoredSlice(SliceId id = SliceId{0}) {
+    if (restored_.state().registrations.Find(ShardId{1})->incarnation == 100) RebootShard(1);
+    restored_.Apply(PlanSliceReset(restored_.state(), id, ShardId{1}));
+  }
+
+  void ReopenRestoredSlices(uint16_t count) {
+    for (uint16_t number = 0; number < count; ++number) {
+      const SliceId id{number};
+      ResetRestoredSlice(id);
+      const Epoch epoch = restored_.state().slices.Find(id)->initial_epoch;
+      restored_.Apply(PlanSliceReopening(restored_.state(), id, epoch));
+    }
+  }
+
+  // A new incarnation of shard 1 becomes the buddy of an outdated owner.
+  void ContinueRestoredSlice(SliceId id) {
+    RebootShard(1);
+    SliceRecord record = *restored_.state().slices.Find(id);
+    record.generation += 5;
+    record.buddy = {ShardId{1}, restored_.state().registrations.Find(ShardId{1})->incarnation};
+    restored_.Apply(Transaction{.writes = {EncodeRecord(record)}});
+  }
+
+  ClusterState MakeSeedWithGrants() const {
+    ClusterState seed = original_.state();
+    seed.tokens.Put({{.id = TokenId{1}, .generation = 1, .name = "valid"},
+                     {.id = TokenId{2}, .generation = 2, .name = "revoked", .is_revoked = true}});
+    seed.rules.Put({{.id = RuleId{1}, .generation = 1},
+                    {.id = RuleId{2}, .generation = 1, .is_denied = true},
+                    {.id = RuleId{3}, .generation = 2, .is_removed = true},
+                    {.id = RuleId{4}, .generation = 2, .is_denied = true, .is_removed = true}});
+    return seed;
+  }
+
+  static constexpr uint16_t kSliceCount = 12;
+
+  ClusterStateBuilder builder_;
   TestStore original_;
   TestStore restored_;
 };
@@ -81,8 +127,7 @@ TEST_F(SeedTest, IsIgnoredAfterAnotherChangeOfTheMap) {
 
 TEST_F(SeedTest, IsIgnoredIfTheClusterHasBeenReopenedWithoutItsRecords) {
   original_.Apply(PlanDrain(ReadState(original_, 1000), ShardId{2}));
-  ResetRestoredSlice();
-  ReopenRestoredSlice();
+  ReopenRestoredSlices(kSliceCount);
 
   const ClusterStatePointer state = StartProcess(original_.state());
   EXPECT_EQ(state->seed_status.message(), "slices have been reopened since etcd lost records");
@@ -90,8 +135,7 @@ TEST_F(SeedTest, IsIgnoredIfTheClusterHasBeenReopenedWithoutItsRecords) {
 }
 
 TEST_F(SeedTest, IsValidAfterAReopeningIfTheStoreHasLostNothing) {
-  ResetRestoredSlice();
-  ReopenRestoredSlice();
+  ReopenRestoredSlices(kSliceCount);
   EXPECT_EQ(StartProcess(original_.state())->seed_status, absl::OkStatus());
 }
 
@@ -99,8 +143,7 @@ TEST_F(SeedTest, IsValidAfterAReopeningIfTheStoreHasLostNoMapAndNoGrant) {
   Transaction transaction;
   AddCompareAndSwap(transaction, TenantRecord{.id = TenantId{7}, .generation = 1}, 0);
   original_.Apply(transaction);
-  ResetRestoredSlice();
-  ReopenRestoredSlice();
+  ReopenRestoredSlices(kSliceCount);
 
   EXPECT_EQ(StartProcess(original_.state())->seed_status, absl::OkStatus());
   EXPECT_NE(restored_.state().tenants.Find(TenantId{7}), nullptr);
@@ -114,13 +157,91 @@ TEST_F(SeedTest, RepairsTheStoreAfterAReset) {
   EXPECT_EQ(restored_.state().map->version(), 4);
 }
 
-// The token was revoked after the seed was saved, and the backup has neither write. A known issue.
+TEST_F(SeedTest, RepairsTheStoreAfterAReopeningWhileASliceWaitsForItsReplicas) {
+  original_.Apply(PlanDrain(ReadState(original_, 1000), ShardId{2}));
+  ReopenRestoredSlices(kSliceCount - 1);
+  EXPECT_EQ(StartProcess(MakeSeedWithGrants())->seed_status, absl::OkStatus());
+  EXPECT_EQ(restored_.state().map->version(), 4);
+}
+
+// The token was revoked after the seed was saved, and the backup has neither write.
 TEST_F(SeedTest, RevivesNoRevokedTokenBeforeTheReopening) {
-  ClusterState seed = original_.state();
-  seed.tokens.Put({TokenRecord{.id = TokenId{1}, .generation = 1, .name = "revoked"}});
+  StartProcess(MakeSeedWithGrants());
+  ResumeShard(2);
+  RebootShard(0);
   ResetRestoredSlice();
-  const size_t token_count = StartProcess(seed)->tokens.size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(token_count, 0), "token_count");
+  UpdateProcess();
+
+  EXPECT_EQ(restored_.state().tokens.Find(TokenId{1}), nullptr);
+  EXPECT_NE(restored_.state().tokens.Find(TokenId{2}), nullptr);
+  std::vector<RuleId> rules;
+  for (const auto& [id, rule] : restored_.state().rules) rules.push_back(id);
+  EXPECT_THAT(rules, testing::ElementsAre(RuleId{2}, RuleId{3}));
+}
+
+TEST_F(SeedTest, RestoresGrantsOnceHalfOfTheMembersHaveResumed) {
+  for (uint8_t number = 3; number < 6; ++number) original_.AddShard(number);
+  StartProcess(MakeSeedWithGrants());
+  for (const uint8_t number : {0, 1, 2}) {
+    EXPECT_EQ(restored_.state().tokens.size(), 1);
+    ResumeShard(number);
+    UpdateProcess();
+  }
+  EXPECT_EQ(restored_.state().tokens.size(), 2);
+  EXPECT_EQ(restored_.state().rules.size(), 4);
+}
+
+// Both have crashed before the revocation, and the third shard has rebooted. A known issue.
+TEST_F(SeedTest, TwoOutdatedShardsOfThreeReviveNoRevokedToken) {
+  RebootShard(0);
+  for (const uint8_t number : {1, 2}) ResumeShard(number);
+  const bool is_revived = StartProcess(MakeSeedWithGrants())->tokens.Find(TokenId{1}) != nullptr;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_revived), "is_revived");
+}
+
+TEST_F(SeedTest, ResumptionsBeforeTheSeedDoNotConfirmIt) {
+  for (const uint8_t number : {0, 1}) ResumeShard(number);
+  ClusterState seed = MakeSeedWithGrants();
+  seed.registrations = restored_.state().registrations;
+  EXPECT_EQ(StartProcess(seed)->tokens.size(), 1);
+}
+
+TEST_F(SeedTest, NewerMapKeepsTheBucketsOfASliceThatHasAdmittedFlowsSince) {
+  constexpr SliceId kContinuedSlice{8};
+  original_.Apply(PlanDrain(ReadState(original_, 1000), ShardId{2}));
+  const std::vector<placement::Bucket> buckets =
+      original_.state().map->GetHeldBuckets(kContinuedSlice);
+  ASSERT_FALSE(buckets.empty());
+  for (const SliceId id : {kContinuedSlice, SliceId{9}}) {
+    original_.Apply(PlanRelease(original_.state(), id, original_.state().map->GetHeldBuckets(id)));
+  }
+  ContinueRestoredSlice(kContinuedSlice);
+
+  for (int shard_count = 0; shard_count < 2; ++shard_count) {
+    EXPECT_EQ(StartProcess(original_.state())->seed_status, absl::OkStatus());
+    EXPECT_EQ(restored_.state().map->version(), 4);
+    EXPECT_EQ(restored_.state().map->GetHeldBuckets(kContinuedSlice), buckets);
+    EXPECT_FALSE(restored_.state().map->IsPreviousHolder(SliceId{9}));
+  }
+}
+
+TEST_F(SeedTest, RemovesASliceThatOutdatedShardsHaveContinued) {
+  constexpr SliceId kRemovedSlice{8};
+  original_.Apply(PlanRemoval(ReadState(original_, 1000), ShardId{2}, /*discard_sessions=*/true));
+  ContinueRestoredSlice(kRemovedSlice);
+  SliceRecord continued = *restored_.state().slices.Find(kRemovedSlice);
+  StartProcess(original_.state());
+  EXPECT_TRUE(restored_.state().slices.Find(kRemovedSlice)->removed);
+
+  // Its owner's next write wins the race against the repair.
+  continued.generation += 2;
+  restored_.Apply(Transaction{.writes = {EncodeRecord(continued)}});
+  UpdateProcess();
+  const SliceRecord stored =
+      DecodeSliceRecord(
+          restored_.ExecuteTransaction({.reads = {GetSliceKey(kRemovedSlice)}}).reads[0])
+          .value();
+  EXPECT_TRUE(stored.removed && MayDescendFrom(stored, continued));
 }
 
 TEST_F(SeedTest, IsIgnoredIfItsSliceIdsHaveOtherPrefixes) {
