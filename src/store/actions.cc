@@ -6,6 +6,7 @@
 
 #include "base/status.h"
 #include "placement/maglev.h"
+#include "store/address_actions.h"
 #include "store/address_queries.h"
 #include "store/keys.h"
 #include "store/queries.h"
@@ -347,6 +348,14 @@ absl::StatusOr<Transaction> PlanDrain(const ClusterState& state, ShardId shard) 
   Transaction transaction;
   if (GetMembership(state, shard) == Membership::kActive) {
     RETURN_IF_ERROR(RequireTwoOtherShards(state, shard, transaction));
+    const auto is_native = [&](Ipv4Address, const SliceRecord& slice) {
+      return slice.native_shard == shard && !slice.IsGroup();
+    };
+    if (state.map && !TryRequireSharedAddress(state, is_native, transaction)) {
+      return MakeFailedPrecondition(
+          "{} has the last shared addresses that take new flows; add or undrain another one first",
+          ToString(shard));
+    }
   }
   UpdateIntent(state, shard, transaction,
                [](ShardIntent& intent) { intent.membership = Membership::kDraining; });

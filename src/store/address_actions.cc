@@ -204,26 +204,22 @@ class AddressChooser {
   std::vector<FreeAddress> free_;
 };
 
+}  // namespace
+
 // The added condition keeps two concurrent drains from each relying on the other's address.
-absl::Status RequireOtherSharedAddress(const ClusterState& state, Ipv4Address drained_address,
-                                       Transaction& transaction) {
+bool TryRequireSharedAddress(const ClusterState& state, AddressPredicate is_excluded,
+                             Transaction& transaction) {
   std::optional<AddressRecord> other;
   VisitAddresses(state, [&](Ipv4Address address, const SliceRecord& slice) {
     const placement::SliceEntry* entry = state.map ? state.map->FindSlice(slice.id) : nullptr;
-    if (other || address == drained_address || entry == nullptr || entry->weight == 0) return;
+    if (other || entry == nullptr || entry->weight == 0 || is_excluded(address, slice)) return;
     const AddressRecord record = GetAddressRecord(state, address);
     if (GetAddressState(state, slice, record) == AddressState::kActive) other = record;
   });
-  if (!other) {
-    return MakeFailedPrecondition(
-        "{} is the last shared address that takes new flows; add or undrain another one first",
-        ToString(drained_address));
-  }
+  if (!other) return false;
   transaction.conditions.push_back({GetAddressKey(ToAddress(other->id)), other->revision});
-  return absl::OkStatus();
+  return true;
 }
-
-}  // namespace
 
 absl::StatusOr<Transaction> PlanAddressAddition(const ClusterState& state, Ipv4Prefix prefix,
                                                 SliceKind kind, std::span<const ShardId> shards,
@@ -399,7 +395,12 @@ absl::StatusOr<Transaction> PlanAddressDrain(const ClusterState& state, Ipv4Addr
   }
   if (slice->kind != SliceKind::kDedicatedGroup) {
     record.is_emptying = is_drained;
-    if (is_drained) RETURN_IF_ERROR(RequireOtherSharedAddress(state, address, transaction));
+    const auto is_drained_address = [&](Ipv4Address other, auto&) { return other == address; };
+    if (is_drained && !TryRequireSharedAddress(state, is_drained_address, transaction)) {
+      return MakeFailedPrecondition(
+          "{} is the last shared address that takes new flows; add or undrain another one first",
+          ToString(address));
+    }
   }
   AddAddressWrite(record, now_us, transaction);
   return transaction;

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "store/actions.h"
 
 namespace shardnat::store {
@@ -45,6 +46,12 @@ absl::StatusOr<Transaction> PlanAddressAssignment(const ClusterState& state, Ten
 // Has no effect unless `address` is allocated to `tenant`.
 absl::StatusOr<Transaction> PlanAddressRelease(const ClusterState& state, TenantId tenant,
                                                Ipv4Address address, uint64_t now_us);
+using AddressPredicate = absl::FunctionRef<bool(Ipv4Address, const SliceRecord&)>;
+// Makes `transaction` depend on a shared address that takes new flows and is not excluded. Returns
+// false if there is none.
+bool TryRequireSharedAddress(const ClusterState& state, AddressPredicate is_excluded,
+                             Transaction& transaction);
+
 // Drains or undrains `address`. Like a release, it fails if it would leave a tenant, or the shared
 // pool, only with drained addresses.
 absl::StatusOr<Transaction> PlanAddressDrain(const ClusterState& state, Ipv4Address address,

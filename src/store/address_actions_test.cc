@@ -216,6 +216,16 @@ TEST_F(AddressActionsTest, LastSharedAddressCannotBeDrained) {
               HasSubstr("last shared"));
 }
 
+TEST_F(AddressActionsTest, ShardWithTheLastSharedAddressesCannotBeDrained) {
+  std::vector<Ipv4Address> addresses;
+  VisitAddresses(state(), [&](Ipv4Address address, const SliceRecord& slice) {
+    if (slice.native_shard != ShardId{0}) addresses.push_back(address);
+  });
+  ASSERT_TRUE(PlanDrain(state(), ShardId{0}).ok());
+  for (const Ipv4Address address : addresses) Apply(PlanAddressDrain(state(), address, true, 0));
+  EXPECT_THAT(PlanDrain(state(), ShardId{0}).status().ToString(), HasSubstr("last shared"));
+}
+
 TEST_F(AddressActionsTest, RepairsRestoreTheAddressesOfAnOlderBackup) {
   const MemoryStore backup = store();
   AddAddresses("198.19.0.0/28");

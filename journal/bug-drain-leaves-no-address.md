@@ -1,0 +1,11 @@
+# A shard's drain took the last usable shared address
+
+**Found by** a model tester of the operator's commands. 0.7.0 did too.
+
+**Symptom.** With the other shards' addresses drained, `shard drain` succeeded, and every new flow was refused.
+
+**Cause.** Only `address drain` checked that a shared address remains.
+
+**Fix.** `shard drain` has the same check, and the same condition against a concurrent drain. A forced removal has none, because it must work for a lost shard.
+
+**Test.** `AddressActionsTest.ShardWithTheLastSharedAddressesCannotBeDrained`.
