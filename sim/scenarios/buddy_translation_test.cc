@@ -44,6 +44,23 @@ TEST(BuddyTranslationTest, PingsAndFragmentsPassUntilTheLeaseEnds) {
   }
 }
 
+TEST(BuddyTranslationTest, OwnerThatRestartsWithoutItsBuddyAndTheStorePassesFragments) {
+  OwnershipScenario sim;
+  FlowSpec spec = sim.MakeFlowSpec(Protocol::kUdp);
+  spec.inside_port = 40'000;
+  RawFlow flow(sim, spec);
+  sim.RunFor(1s);
+  sim.CutLinks({kAllShards}, {kStore});
+  sim.cluster().CrashNode(kShardB);
+  sim.RunFor(1s);
+  sim.cluster().RestartProcess(kShardA);
+  sim.RunFor(2s);
+  sim.traffic().TakeRawPackets();
+  for (const Side sender : {Side::kVm, Side::kServer}) {
+    EXPECT_GT(SendFragmentedDatagram(sim, flow, sender), 3000);
+  }
+}
+
 // The first datagram of an idle flow after a drain goes to its new home, while etcd is down.
 bool IsLookupRelayed(std::optional<Node> crashed_shard) {
   OwnershipScenario sim;

@@ -33,6 +33,11 @@ nat::Direction GetDirection(const SliceInput& input) {
   return input.kind == Kind::kOutboundPacket ? nat::Direction::kOutbound : nat::Direction::kInbound;
 }
 
+// An owner that has resumed has only the lease of its previous process until a confirmation.
+bool CanTranslateOnlyAsBuddy(replication::Role role, Disposition disposition) {
+  return IsBuddy(role) || (role == replication::Role::kOwner && disposition == Disposition::kHold);
+}
+
 }  // namespace
 
 HostedSlice::HostedSlice(WorkerContext& context, const store::SliceRecord& record, Random random)
@@ -246,7 +251,8 @@ bool HostedSlice::TryTranslateWithoutOwner(const SliceInput& input) {
   // Packets wait for a takeover for as long as that leaves the held ones time to arrive.
   const Duration takeover_timeout = context_.config.link.max_packet_age * 2 / 3;
   if (owner_silent_since_ > now - takeover_timeout || input.kind == Kind::kMessage ||
-      !IsBuddy(replica_.GetRole()) || now >= replica_.GetTranslationEndTime()) {
+      !CanTranslateOnlyAsBuddy(replica_.GetRole(), replica_.GetDisposition(now)) ||
+      now >= replica_.GetTranslationEndTime()) {
     return false;
   }
   packet_buffer_.assign(input.bytes.begin(), input.bytes.end());
@@ -313,7 +319,8 @@ Time HostedSlice::ReleaseHeldInput() {
 Time HostedSlice::RunTimers(InputState input_state) {
   const Time now = context_.now;
   const auto [role, disposition] = timer_duties_ = GetDuties();
-  const bool is_owner_silent = IsBuddy(role) && FindOwnerLink() == nullptr;
+  const bool is_owner_silent =
+      CanTranslateOnlyAsBuddy(role, disposition) && (!IsBuddy(role) || FindOwnerLink() == nullptr);
   owner_silent_since_ = is_owner_silent ? std::min(owner_silent_since_, now) : kNever;
   if (disposition == Disposition::kTranslate ||
       (disposition == Disposition::kRelay && role == replication::Role::kBuddy &&

@@ -122,7 +122,7 @@ class HostedSlice final : private slice::SliceOutput {
   bool has_unfinished_input_ = false;
   Time log_deadline_ = kNever;          // Of a FinishBatch() since the last PollReplica().
   Duties timer_duties_{};               // At the last RunTimers().
-  Time owner_silent_since_ = kNever;    // Only as the buddy.
+  Time owner_silent_since_ = kNever;    // As the buddy, or as an unconfirmed owner.
   std::vector<uint8_t> packet_buffer_;  // The slice translates in place.
   size_t newly_held_count_ = 0;         // Since the last RunTimers().
 };
