@@ -121,6 +121,8 @@ Its one local run had half the load, on six shared CPUs with a generator up to 0
 **The cost.** A slice that fits on no shard now loses its packets in one place, and more of them. A shard that becomes lossy within 5 s after a move keeps its slices for 60 s instead of 5,
 if the fault is its uplink's or a second shard is degraded. If established flows alone fill the links, up to 7 of 8 new flows are refused with little gain.
 
+The first of those delays [has since been removed](bug-lossy-shard-keeps-its-slices.md).
+
 ## One detour for all routers
 
 At full size, 23 routers sent a slow machine's traffic through the one router that rated it best, and 76,000 packets were lost there. Like a host, a router now compares only three peers, which a hash selects.

@@ -257,6 +257,27 @@ TEST(SaturatedNetworkTest, OwnerThatBecomesLossyJustAfterATakeoverYieldsAfterThe
   EXPECT_NE(sim.GetOwner(SliceId{0}), Node::Shard(0));
 }
 
+// Routers bypass the owner in neither case.
+TEST(SaturatedNetworkTest, LossWithoutAQueueJustAfterATakeoverMovesSlicesAfterTheHoldDown) {
+  for (const bool is_uplink_lossy : {true, false}) {
+    SCOPED_TRACE(is_uplink_lossy);
+    Scenario sim({.shard_count = 5});
+    sim.cluster().CrashNode(Node::Shard(4));
+    sim.RunFor(1s);
+    ASSERT_EQ(sim.GetOwner(SliceId{4}), Node::Shard(0));
+    if (is_uplink_lossy) {
+      sim.network().ImpairMessages({{Node::Shard(0)}, {kUpstream}}, {.loss_probability = 0.4});
+    } else {
+      sim.network().ImpairMessages({.from = {Node::Shard(0), Node::Shard(3)},
+                                    .both_ways = true,
+                                    .channel = Channel::kDatagram},
+                                   {.loss_probability = 0.15});
+    }
+    sim.RunFor(9s);
+    EXPECT_NE(sim.GetOwner(SliceId{0}), Node::Shard(0));
+  }
+}
+
 // To the routers, this looks like congestion.
 TEST(SaturatedNetworkTest, BothShardsOfALossyMachineYield) {
   SaturatedNetworkScenario sim(MakeOptions(/*shard_count=*/6, /*shards_per_machine=*/2), 30'000'000,

@@ -88,10 +88,10 @@ RouteTable::PathFault RouteTable::GetPathFault(wire::PeerId peer) const {
   return is_congested_ && state.IsUp() ? PathFault::kCongested : PathFault::kDegraded;
 }
 
-bool RouteTable::IsPathDropping(wire::PeerId peer) const {
+tunnel::NextHopState RouteTable::GetPathState(wire::PeerId peer) const {
   const auto entry = announcers_.find(peer);
-  return entry != announcers_.end() &&
-         next_hops_.GetState(entry->second.route.next_hop).is_dropping;
+  return entry != announcers_.end() ? next_hops_.GetState(entry->second.route.next_hop)
+                                    : tunnel::NextHopState();
 }
 
 void RouteTable::RemoveAnnouncements(wire::PeerId peer, std::span<const SliceId> slices) {

@@ -50,7 +50,7 @@ class RouteTable {
   // Whether the path to `peer` is down, slow or lossy now. See wire::RouterState.
   enum class PathFault : uint8_t { kNone, kDegraded, kCongested };
   PathFault GetPathFault(wire::PeerId peer) const;
-  bool IsPathDropping(wire::PeerId peer) const;
+  tunnel::NextHopState GetPathState(wire::PeerId peer) const;
 
   // Call it after any change, also of a next hop's state. Returns the time of the next call.
   Time Update(Time now);

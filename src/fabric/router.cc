@@ -255,7 +255,9 @@ void Router::UpdateRoutes(Time now) {
     const RouteTable::PathFault fault = routes_.GetPathFault(peer);
     state.is_path_degraded = fault == RouteTable::PathFault::kDegraded;
     state.is_path_congested = fault == RouteTable::PathFault::kCongested;
-    state.is_path_dropping = routes_.IsPathDropping(peer);
+    const tunnel::NextHopState path = routes_.GetPathState(peer);
+    state.is_path_dropping = path.is_dropping;
+    state.has_full_queue = path.has_full_queue;
     link->PublishState(AsBytes(wire::EncodeState(state)));
   }
 }

@@ -28,7 +28,9 @@ void SaturationDetector::HandleClusterChange(Time now, const store::ClusterState
       });
 }
 
-void SaturationDetector::RecordPaths(Time now, Paths paths) {
+void SaturationDetector::RecordPaths(Time now, Paths paths, bool has_full_queue) {
+  fault_start_time_ =
+      paths == Paths::kHealthy || has_full_queue ? kNever : std::min(fault_start_time_, now);
   if (paths != Paths::kDegraded) {
     bypass_start_time_ = paths == Paths::kBypassed ? std::min(bypass_start_time_, now) : kNever;
   }
@@ -44,7 +46,7 @@ void SaturationDetector::RecordPaths(Time now, Paths paths) {
     }
   }
   is_saturated_ = paths != Paths::kHealthy && now < attribution_end_time_ &&
-                  bypass_start_time_ > now - hold_down_;
+                  std::min(bypass_start_time_, fault_start_time_) > now - hold_down_;
   if (paths == Paths::kCongested || (is_saturated_ && bypass_start_time_ == kNever)) {
     congestion_end_time_ = now + hold_down_;
   }

@@ -24,12 +24,13 @@ class SaturationDetector {
 
   void HandleClusterChange(Time now, const store::ClusterState& previous,
                            const store::ClusterState& current);
-  // Must be called regularly, except while the shard is cut off.
-  void RecordPaths(Time now, Paths paths);
+  // Must be called regularly, except while the shard is cut off. `has_full_queue`: a router sees a
+  // queue overflow on its path.
+  void RecordPaths(Time now, Paths paths, bool has_full_queue);
 
-  // As of the last RecordPaths(). It ends once bypassed paths have stayed degraded for `hold_down`.
-  // A fault can also start just after a move by chance, so it ends after `max_hold_down`, and then
-  // after ever longer times if the slices come back.
+  // As of the last RecordPaths(). A fault can also start just after a move by chance. So it ends
+  // once the paths have stayed degraded for `hold_down` while bypassed or without a full queue. It
+  // also ends after `max_hold_down`, and then after ever longer times if the slices come back.
   bool IsSaturated() const { return is_saturated_; }
   // Whether load may have degraded the paths within `hold_down`. Other shards' verdicts change at
   // other times, so without that delay some shard would always seem to have room.
@@ -45,6 +46,7 @@ class SaturationDetector {
   Time episode_start_time_;
   Time degradation_time_ = Time::min();  // The latest.
   Time bypass_start_time_ = kNever;
+  Time fault_start_time_ = kNever;  // Since when the paths are degraded without a full queue.
   Time attribution_end_time_ = Time::min();
   Time congestion_end_time_ = Time::min();
   bool is_saturated_ = false;

@@ -23,9 +23,9 @@ class SaturationDetectorTest : public testing::Test {
     detector_.HandleClusterChange(now_, previous, state_);
   }
 
-  bool IsSaturatedAfter(Duration duration, Paths paths) {
+  bool IsSaturatedAfter(Duration duration, Paths paths, bool has_full_queue = true) {
     for (const Time end_time = now_ + duration; now_ < end_time; now_ += 100ms) {
-      detector_.RecordPaths(now_, paths);
+      detector_.RecordPaths(now_, paths, has_full_queue);
     }
     return detector_.IsSaturated();
   }
@@ -59,6 +59,14 @@ TEST_F(SaturationDetectorTest, PathsThatStayDegradedWithoutLoadAreFaulty) {
   MoveSliceTo(0);
   EXPECT_TRUE(IsSaturatedAfter(4s, Paths::kBypassed));
   EXPECT_FALSE(IsSaturatedAfter(2s, Paths::kBypassed));
+}
+
+TEST_F(SaturationDetectorTest, PathsThatStayDegradedWithoutAFullQueueAreFaulty) {
+  MoveSliceTo(0);
+  EXPECT_TRUE(IsSaturatedAfter(4s, Paths::kCongested, /*has_full_queue=*/false));
+  EXPECT_TRUE(IsSaturatedAfter(100ms, Paths::kCongested));
+  EXPECT_TRUE(IsSaturatedAfter(4s, Paths::kDegraded, /*has_full_queue=*/false));
+  EXPECT_FALSE(IsSaturatedAfter(2s, Paths::kDegraded, /*has_full_queue=*/false));
 }
 
 TEST_F(SaturationDetectorTest, RetriesBecomeRareUntilTheEpisodeEnds) {

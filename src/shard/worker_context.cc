@@ -96,7 +96,7 @@ void WorkerContext::AssessPaths() {
              uplink_report.HasFlag(replication::UplinkReport::kLossyFlag)) {
     paths = Paths::kDegraded;
   }
-  saturation.RecordPaths(now, paths);
+  saturation.RecordPaths(now, paths, announcer.HasFullQueue());
   links.SetCongested(saturation.IsCongested(now));
   data_path.credits().throttle().RecordPaths(now, announcer.IsDropping(),
                                              saturation.IsCongested(now));

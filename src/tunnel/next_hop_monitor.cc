@@ -280,6 +280,7 @@ void NextHopMonitor::ReportState(Time now, NextHopId id, NextHop& next_hop) {
   state.is_failing |= next_hop.quality.IsFailing(now);
   if (next_hop.is_up && next_hop.has_stopped_worker) state = {.only_translates = true};
   state.is_dropping = state.IsUp() && next_hop.quality.IsDropping();
+  state.has_full_queue = state.IsUp() && next_hop.quality.HasFullQueue();
   if (state != next_hop.state)
     delegate_.HandleStateChange(id, std::exchange(next_hop.state, state));
 }

@@ -49,6 +49,7 @@ struct NextHopState {
   bool has_both_faults = false;           // The router is impaired, and the path to it is degraded.
   bool only_translates = false;  // A shard that is down, but whose fast path still answers.
   bool is_dropping = false;      // See PathQuality::IsDropping().
+  bool has_full_queue = false;   // See PathQuality::HasFullQueue().
 };
 
 // The sending end of the paths from a router to shards and routers, or from a host to routers. It

@@ -33,8 +33,9 @@ void PathQuality::RecordEcho(Time now, Duration round_trip, uint32_t probe_count
   if (now >= sample_end_) EndSample(now);
   ++echo_count_;
   round_trip_sum_ += round_trip;
+  min_round_trip_ = std::min(min_round_trip_, round_trip);
   queued_echo_count_ +=
-      usual_round_trip_ && round_trip > *usual_round_trip_ * 3 / 2 + kMinQueueingDelay;
+      round_trip > usual_round_trip_.value_or(min_round_trip_) * 3 / 2 + kMinQueueingDelay;
   if (now < hold_down_end_) idle_round_trip_ = round_trip;
   const bool is_timely = round_trip <= GetEchoTimeout(now);
   if (is_timely) {
@@ -69,8 +70,9 @@ uint64_t PathQuality::Tally::GetExcessiveLossCount() const {
 }
 
 void PathQuality::DetectOverflow(Time now) {
-  is_dropping_ = missing_count_ * 100 > datagrams_.sent_count * kDroppingLossPercent &&
-                 2 * queued_echo_count_ > echo_count_;
+  has_full_queue_ = missing_count_ > 0 && 2 * queued_echo_count_ > echo_count_;
+  is_dropping_ =
+      has_full_queue_ && missing_count_ * 100 > datagrams_.sent_count * kDroppingLossPercent;
   if (echo_count_ > 0 && missing_count_ == 0 && !IsDegraded(now)) {
     const Duration mean = round_trip_sum_ / echo_count_;
     const Duration usual = usual_round_trip_.value_or(mean);

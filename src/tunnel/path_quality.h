@@ -43,8 +43,9 @@ class PathQuality {
   }
   // Whether the last sample lost so many datagrams that copies would only displace others.
   bool IsCongested() const { return is_congested_; }
-  // Whether a queue has overflowed: over 5% of the last sample's datagrams were missing, and most
-  // of its echoes took much longer than usual.
+  // Whether the last sample missed a datagram, and most of its echoes took much longer than usual.
+  bool HasFullQueue() const { return has_full_queue_; }
+  // Whether it also missed over 5% of its datagrams.
   bool IsDropping() const { return is_dropping_; }
   // Whether this sample or the last had a loss, so that a verdict needs more than the idle probes.
   bool NeedsProbes(Time now) const {
@@ -77,9 +78,11 @@ class PathQuality {
   int echo_count_ = 0;
   int queued_echo_count_ = 0;
   Duration round_trip_sum_{};
-  std::optional<Duration> usual_round_trip_;  // Smoothed over the samples of a healthy path.
+  std::optional<Duration> usual_round_trip_;   // Smoothed over the samples of a healthy path.
+  Duration min_round_trip_ = Duration::max();  // Replaces that until the first such sample.
   bool had_loss_ = false;
   bool is_congested_ = false;
+  bool has_full_queue_ = false;
   bool is_dropping_ = false;
   Time loss_time_ = Time::min();
   int lossy_sample_count_ = 0;  // Each sample without a loss cancels one.

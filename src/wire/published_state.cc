@@ -51,6 +51,7 @@ std::string EncodeState(const RouterState& state) {
   message.set_is_path_degraded(state.is_path_degraded);
   message.set_is_path_congested(state.is_path_congested);
   message.set_is_path_dropping(state.is_path_dropping);
+  message.set_has_full_queue(state.has_full_queue);
   return message.SerializeAsString();
 }
 
@@ -84,8 +85,8 @@ std::optional<ShardState> DecodeShardState(Bytes bytes) {
 RouterState DecodeRouterState(Bytes bytes) {
   proto::RouterState message;
   if (!message.ParseFromArray(bytes.data(), bytes.size())) return {};
-  return {message.route_count(), message.is_impaired(), message.is_path_degraded(),
-          message.is_path_congested(), message.is_path_dropping()};
+  return {message.route_count(),       message.is_impaired(),      message.is_path_degraded(),
+          message.is_path_congested(), message.is_path_dropping(), message.has_full_queue()};
 }
 
 }  // namespace shardnat::wire

@@ -57,6 +57,7 @@ struct RouterState {
   // Set instead if that path is up and another shard's is degraded too, which load can explain.
   bool is_path_congested = false;
   bool is_path_dropping = false;  // See tunnel::PathQuality::IsDropping().
+  bool has_full_queue = false;    // See tunnel::PathQuality::HasFullQueue().
 };
 
 std::string EncodeState(const ShardState& state);

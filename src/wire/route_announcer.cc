@@ -89,6 +89,11 @@ bool RouteAnnouncer::IsDropping() const {
   return 2 * count > std::ssize(routers_);
 }
 
+bool RouteAnnouncer::HasFullQueue() const {
+  return std::ranges::any_of(routers_,
+                             [](const Router& router) { return router.state.has_full_queue; });
+}
+
 bool RouteAnnouncer::IsAnyLinkUp() const {
   return std::ranges::any_of(routers_, [](const Router& router) { return router.link->IsUp(); });
 }

@@ -51,6 +51,8 @@ class RouteAnnouncer {
   bool IsCongested() const { return DoHalfOfTheRoutersReport(&RouterState::is_path_congested); }
   // Whether most routers report drops. With fewer, the fault can be on their own links.
   bool IsDropping() const;
+  // One router suffices, because the others may send too little to notice.
+  bool HasFullQueue() const;
   bool IsAnyLinkUp() const;
   bool HasReadyRouter() const;
 
