@@ -161,3 +161,16 @@ Six clusters ran at once, each on five CPUs of its own:
 |---|---|---|---|---|
 | Without that limit | 6 | 6.4 to 15.0, median 12.8 | 2 | 0 |
 | With it | 12 | 2.2 to 12.1, median 5.3 | 0 | 7 |
+
+## Tests with a certain result
+
+With the partial buddy [off](bug-paused-replica-loses-a-slice.md), ten runs of ten met every bound of the workload at 4% of a CPU. Each had three CPUs, beside compilers.
+The calibrated test passed two of six. Three admitted 75% to 79.8% of the capacity before the crash, against 80%, and one refused five packets too late. No run used the SIGSTOP limiter, which had collapsed in three of three.
+
+An expected failure that sometimes passes can be strict about nothing, so the test became three:
+
+| Test | Checks |
+|---|---|
+| `test_three_times_the_capacity_and_a_crash_break_no_flow` | At 4%, the bounds that have always held. It has no mark |
+| `test_starved_workers_keep_their_slices_and_admit_quiet_tenants` | At 1.5%, all bounds of the workload, as a strict expected failure. Three runs had 6 to 14 owner changes instead of 4, and admitted almost nothing |
+| `measure_overload.py` | The former test with all its limits, by hand |

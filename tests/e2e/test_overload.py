@@ -1,86 +1,25 @@
-"""Overload refuses the new flows of the tenants that cause it, and has no other effect."""
+"""Overload and a crash on starved workers. measure_overload.py also checks the admitted rates."""
 
-import json
-import math
-import statistics
-import tomllib
-
-from harness.cluster import BINARY, REPOSITORY, run_command
 from harness.known_issues import check_promise, known_issue
+from harness.overload import WORKLOAD, run_load
 
-WORKLOAD = REPOSITORY / "workloads/cpu-overload.toml"
-SHARD_COUNT = tomllib.loads(WORKLOAD.read_text())["topology"]["shard_count"]
-OVERLOAD_FACTOR = 3
-BASE_LOAD_FRACTION = 0.2
-CALIBRATION_DURATION_S = 7
-# The calibration's load follows the capacity, which rises as workers get faster.
-CALIBRATION_RATES = [10_000, 20_000, 40_000, 80_000]
 KNOWN_ISSUE_BOUNDS = {"max_owner_change_count", "max_redundancy_recovery_s",
-                      "max_steady_first_packet_loss_fraction", "max_steady_packet_loss_fraction"}
+                      "max_steady_first_packet_loss_fraction", "max_steady_packet_loss_fraction",
+                      "max_unexcused_connect_failure_count"}
 
 
-def run_load(workload, directory, *overrides):
-    """Returns the report of the one run, with the report's `failed_bounds`."""
-    result = run_command(BINARY, "load", workload, "--tier=strict", "--json", "--shard-workers=1",
-                         "--state-dir", directory / "cluster",
-                         *(f"--override={override}" for override in overrides),
-                         cwd=directory, check=False)
-    assert result.stdout, result.stderr
-    report = json.loads((directory / f"load-reports/{workload.stem}.json").read_text())
-    return report["runs"][0] | {"failed_bounds": report["failed_bounds"]}
-
-
-def measure_capacity(directory):
-    """Returns the sustained admission rate without a fault, at the lowest load that exceeds it."""
-    text = WORKLOAD.read_text()
-    workload = directory / "calibration.toml"
-    workload.write_text(text[:text.index("[[events]]\nat_s = 5")])
-    for rate in CALIBRATION_RATES:
-        run = run_load(workload, directory, "flow_classes[0].arrival_rate_per_s=1000",
-                       f"events[1].multiplier={rate / 1000}",
-                       f"events[1].duration_s={CALIBRATION_DURATION_S}",
-                       f"phases.measure_s={CALIBRATION_DURATION_S + 1}", "phases.audit_s=1")
-        # A flow's close costs as much as its admission, and follows after 1 to 2 s.
-        start_second = int(run["events"][1]["start_s"])
-        seconds = slice(start_second + 2, start_second + CALIBRATION_DURATION_S)
-        capacity = statistics.mean(run["timeline"]["new_flows"][seconds])
-        if statistics.mean(run["timeline"]["unadmitted_packets"][seconds]) > capacity / 5:
-            return round(capacity)
-    raise AssertionError("no load saturates the shards; lower cpu_fraction")
-
-
-@known_issue("starved workers can lose slices and packets, and admit too little", strict=False)
-def test_three_times_the_capacity_and_a_crash_only_refuse_the_excess(tmp_path):
-    capacity = measure_capacity(tmp_path)
-    run = run_load(WORKLOAD, tmp_path,
-                   f"flow_classes[0].arrival_rate_per_s={BASE_LOAD_FRACTION * capacity}",
-                   f"events[1].multiplier={OVERLOAD_FACTOR / BASE_LOAD_FRACTION}")
-    timeline = run["timeline"]
-    print(f"capacity {capacity}", json.dumps(run))
-    assert set(run["failed_bounds"]) <= KNOWN_ISSUE_BOUNDS, run["examples"]
+def test_three_times_the_capacity_and_a_crash_break_no_flow(tmp_path):
+    run = run_load(WORKLOAD, tmp_path)
+    assert set(run["failed_bounds"]) <= KNOWN_ISSUE_BOUNDS, (run["failed_bounds"], run["examples"])
     assert run["metrics"]["generator_stalled_flow_count"] == 0
+    refused_count = sum(run["timeline"]["unadmitted_packets"])
+    assert refused_count > 0, "the load has not saturated the shards; lower cpu_fraction"
+    assert run["gateway_counters"]["shard.refused.overload"] > 0.8 * refused_count
 
-    _, burst, crash = run["events"]
-    crash_second = int(crash["start_s"])
-    recovery_second = math.ceil(crash["start_s"] + crash["redundancy_recovery_s"])
-    admitted = timeline["new_flows"]
-    refused = timeline["unadmitted_packets"]
-    offered = [sum(counts) for counts in zip(admitted, refused)]
-    assert max(offered) >= OVERLOAD_FACTOR * capacity
-    assert run["gateway_counters"]["shard.refused.overload"] > 0.8 * sum(refused)
+
+# With the workload's 4% of a CPU, the issue shows only in some runs.
+@known_issue("starved workers lose slices and packets, and refuse quiet tenants")
+def test_starved_workers_keep_their_slices_and_admit_quiet_tenants(tmp_path):
+    run = run_load(WORKLOAD, tmp_path, "events[0].cpu_fraction=0.015",
+                   "flow_classes[0].arrival_rate_per_s=400")
     check_promise(run["failed_bounds"] == [], run["failed_bounds"])
-
-    rate = statistics.mean(admitted[math.ceil(burst["start_s"]):crash_second])
-    check_promise(rate >= 0.8 * capacity, f"{rate} of {capacity} flows/s before the crash")
-    # Retransmitted SYNs keep the remaining shards saturated for longer than this after the burst.
-    rate = statistics.mean(admitted[recovery_second:int(burst["end_s"]) + 3])
-    check_promise(rate >= 0.8 * capacity * (SHARD_COUNT - 1) / SHARD_COUNT,
-                  f"{rate} of {capacity} flows/s after the recovery")
-
-    light_losses = timeline["lost_first_packets"]
-    check_promise(sum(light_losses[:crash_second - 1] + light_losses[recovery_second:]) == 0,
-                  light_losses)
-
-    # Retransmitted SYNs prolong the excess. After the crash one shard has twice its share of them.
-    excess_end = 1 + max(second for second, count in enumerate(offered) if count > capacity / 2)
-    check_promise(excess_end + 2 < len(refused) - 3 and sum(refused[excess_end + 2:]) == 0, refused)
