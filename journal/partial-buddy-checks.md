@@ -75,8 +75,6 @@ A short pause now excludes a whole copy. With a snapshot of 0.77 s in the simula
 A replica that returned before the learner's snapshot ended used to stay in the record. Now the loss of the remaining machine in that time loses the slice.
 On real processes, a rolling restart with SIGTERM recorded no partial buddy. Killing and starting all four shards recorded 6 for 16 slices.
 
-## Open: takeovers that restart a snapshot
+## Takeovers that restarted a snapshot
 
-Two replicas have no router, no link to each other, and different witnesses. An unusable owner does not prove its liveness, so each deposes the other after 250 ms, and a longer
-snapshot to a third shard never ends. An unusable owner records no partial buddy. A longer wait for an unusable, deposed worker would end it for snapshots within that wait,
-but would also delay its takeover from a dead owner, which takes fewer faults. `OpenDoubleFaultIssuesTest.TakeoversOfTwoIsolatedReplicasLetALongSnapshotEnd` shows it.
+The flapping seeds had [two isolated replicas that deposed each other](bug-isolated-replicas-depose-each-other.md).

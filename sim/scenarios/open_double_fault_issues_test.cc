@@ -39,26 +39,6 @@ TEST(OpenDoubleFaultIssuesTest, FlowOutlivesTheStoreAndAShardAfterAnEarlierTakeo
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_served), "is_served");
 }
 
-// Each replica reaches one other shard, and no router. That shard lets it take the slice over.
-bool DoesSliceReachAThirdShard(Duration chunk_interval) {
-  Options options;
-  UseSlowSnapshots(options, chunk_interval);
-  OwnershipScenario sim(options);
-  sim.ConnectFlows(150);
-  sim.CutLinks({kShardA, kShardB}, {kAllRouters});
-  sim.RunFor(100ms);
-  sim.CutLinks({kShardA}, {kShardB, kShardC});
-  sim.CutLinks({kShardB}, {kShardD});
-  sim.RunFor(5s);
-  return sim.GetOwner(kSlice) != kShardA && sim.GetOwner(kSlice) != kShardB;
-}
-
-TEST(OpenDoubleFaultIssuesTest, TakeoversOfTwoIsolatedReplicasLetALongSnapshotEnd) {
-  ASSERT_TRUE(DoesSliceReachAThirdShard(/*chunk_interval=*/0ms));
-  const bool is_served = DoesSliceReachAThirdShard(/*chunk_interval=*/5ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_served), "is_served");
-}
-
 // The tenant keeps a shared session, so its dedicated flows are referred by their homes.
 bool DoesDedicatedFlowOutliveItsHome(bool moves_vm) {
   constexpr Ipv4Address kAddress = Ipv4Address::FromOctets(198, 19, 0, 0);

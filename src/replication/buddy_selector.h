@@ -37,6 +37,7 @@ class BuddySelector {
   bool IsNativeReplica(std::optional<store::ReplicaId> replica) const {
     return replica && replica == native_replica_;
   }
+  bool IsInOwnDomain(ShardId shard) const { return shards_in_own_domain_.contains(shard); }
 
   // The two methods below time the hold-down, so they must be called regularly.
 

@@ -183,12 +183,11 @@ std::optional<WitnessSet::Summary> FailureDetector::QueryWitnesses(
   return summary;
 }
 
-// If no witness answers, this worker may be the one that is cut off, or all shards may be stalled.
-// A takeover would not restore admission either, because the witnesses are the candidates for
-// buddy. Neither matters once the swap has applied.
+// If no witness of another failure domain answers, this worker may be the one that is cut off, or
+// all shards may be stalled. Neither matters once the swap has applied.
 Duration FailureDetector::GetQueryDuration(const WitnessSet::Summary& witnesses) const {
   const Duration duration = kHeartbeatsBeforeTakeover * context_.heartbeat_interval;
-  return witnesses.AreAllSilent() && !IsVerifyingSwap()
+  return witnesses.MayBeIsolated() && !IsVerifyingSwap()
              ? std::max(duration, context_.settings.ack_timeout)
              : duration;
 }
@@ -218,9 +217,10 @@ bool FailureDetector::ShouldReplaceSilentOwner(Time now, bool is_link_up) {
   const Duration duration = suspicion_->duration;
   // An owner that is heard but cannot write the record would stop at the end of its lease.
   if (witnesses->is_owner_heard && duration < kMaxLivenessProofTimeout) return false;
-  // This worker could neither serve the slice nor hand it to a third shard.
-  if (witnesses->report_count == 0 && context_.environment.GetHealth() == Health::kUnusable) {
-    return false;
+  if (context_.environment.GetHealth() == Health::kUnusable) {
+    // This worker could neither serve the slice nor hand it to a third shard.
+    if (witnesses->report_count == 0) return false;
+    if (witnesses->MayBeIsolated() && duration < kMaxLivenessProofTimeout) return false;
   }
   // Without this delay, overloaded shards would take slices from each other forever.
   if (now < context_.last_deposition_time + context_.settings.hold_down &&

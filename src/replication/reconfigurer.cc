@@ -20,6 +20,10 @@ constexpr Duration kImpairmentTimeout = 300ms;
 constexpr Duration kHealthySuccessorTimeout = 1s;
 // A shorter snapshot delays admission less than the second write for a partial buddy would.
 constexpr Duration kMinPartialSnapshotDuration = 10ms;
+// An uplink probe that was sent after a failure has its result by then.
+constexpr Duration kUplinkVerdictDelay = 250ms;
+// A buddy that runs has taken the slice over from an owner that is cut off by then.
+constexpr Duration kIsolationTimeout = 2 * kMaxLivenessProofTimeout;
 
 bool IsFailure(Protection protection) {
   return protection != Protection::kProtected && protection != Protection::kBuddySynchronizing;
@@ -263,6 +267,19 @@ bool Reconfigurer::MayRecordPartialBuddy(Time now, Reason reason) const {
           context_.environment.GetHealth() != Health::kUnusable);
 }
 
+// The loss of every other domain looks like a cut of this one, except on the paths to the fabric.
+bool Reconfigurer::MayLearnerShareIsolation(Time now) const {
+  const std::optional<store::ReplicaId>& buddy = records_.record().buddy;
+  if (!buddy || IsBuddyLinkUp() || selector_.IsInOwnDomain(buddy->shard) ||
+      !selector_.IsInOwnDomain(log_.learner()->follower().shard)) {
+    return false;
+  }
+  const bool is_connected =
+      !context_.environment.IsCutOff() &&
+      !context_.environment.GetUplinkReport().HasFlag(UplinkReport::kUnansweredFlag);
+  return search_start_ > now - (is_connected ? kUplinkVerdictDelay : kIsolationTimeout);
+}
+
 void Reconfigurer::DriveLearner(Time now, Reason reason,
                                 std::optional<store::ReplicaId> preferred_buddy) {
   const OutgoingStream& learner = *log_.learner();
@@ -297,9 +314,10 @@ void Reconfigurer::DriveLearner(Time now, Reason reason,
                                       !log_.is_learner_proposed())) {
       return;
     }
+    const bool is_new_proposal = !log_.is_learner_proposed();
+    if (is_new_proposal && MayLearnerShareIsolation(now)) return;
     // Until the store answers a proposal, every commit needs both the buddy and the learner.
     // A store whose quota is full answers only reads, so an optional change needs more than a read.
-    const bool is_new_proposal = !log_.is_learner_proposed();
     if (is_new_proposal && reason != Reason::kFailed && !records_.HasRecentProbeAnswer(now)) {
       records_.ProbeWriteAccess(now);
     } else if (is_new_proposal && !records_.HasRecentAnswer(now)) {
@@ -336,11 +354,15 @@ void Reconfigurer::SubmitHandoff(Time now) {
 // The buddy cannot tell an owner that is cut from every shard from a dead one, except by the store.
 // The first rewrite precedes the buddy's swap, whose condition it falsifies.
 Time Reconfigurer::ProveLivenessInStore(Time now) {
-  // The buddy may reach a host that is silent here. An owner that no buddy has acked has itself
-  // taken over, and keeps the slice, because a dead host is silent for both replicas.
+  const bool has_learner = log_.learner() != nullptr &&
+                           log_.learner()->GetProtection(now) != Protection::kBuddyUnreachable;
+  // The buddy may be usable, or reach a host that is silent here. But an owner that no buddy has
+  // acked has itself taken over. A dead host is silent for both replicas, and a swap back would
+  // restart the snapshot that can move the slice to a third shard.
+  const bool has_taken_over = log_.buddy() != nullptr && !log_.buddy()->acked_generation();
   if (log_.buddy() == nullptr || IsBuddyLinkUp() ||
-      context_.environment.GetHealth() == Health::kUnusable ||
-      (context_.environment.MayBeCutFromHost() && log_.buddy()->acked_generation())) {
+      (context_.environment.GetHealth() == Health::kUnusable && !(has_taken_over && has_learner)) ||
+      (context_.environment.MayBeCutFromHost() && !has_taken_over)) {
     liveness_proof_time_ = kNever;
     return kNever;
   }
@@ -350,16 +372,15 @@ Time Reconfigurer::ProveLivenessInStore(Time now) {
     generation_before_proofs_ = generation;
   }
   // If this owner has found a learner, the buddy has a witness that hears the owner, or has none.
-  const bool has_learner = log_.learner() != nullptr &&
-                           log_.learner()->GetProtection(now) != Protection::kBuddyUnreachable;
   const Duration first_timeout =
       has_learner ? context_.settings.ack_timeout : context_.heartbeat_interval;
   const Duration timeout =
       std::max(first_timeout, GetLivenessProofTimeout(generation - generation_before_proofs_));
   const Time due_time = liveness_proof_time_ + timeout / kProofsPerTimeout;
   if (now < due_time) return due_time;
-  if (!log_.is_learner_proposed() && !(has_learner && log_.CanProposeLearner()) &&
-      records_.CanWrite(now)) {
+  const bool is_proposal_due =
+      has_learner && log_.CanProposeLearner() && !MayLearnerShareIsolation(now);
+  if (!log_.is_learner_proposed() && !is_proposal_due && records_.CanWrite(now)) {
     liveness_proof_time_ = now;
     records_.SubmitForcedWrite(now);
   }

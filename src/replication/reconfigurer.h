@@ -47,6 +47,8 @@ class Reconfigurer {
   Reason AssessBuddy(Time now);
   BuddySelector::Requirement GetRequirement(Time now, Reason reason) const;
   bool MayRecordPartialBuddy(Time now, Reason reason) const;
+  // Whether the learner might put both replicas into a failure domain that is cut off.
+  bool MayLearnerShareIsolation(Time now) const;
   void DriveLearner(Time now, Reason reason, std::optional<store::ReplicaId> preferred_buddy);
   bool ShouldHandOff(Time now, std::optional<store::ReplicaId> failback_target) const;
   bool ShouldYieldToBuddy(Time now);

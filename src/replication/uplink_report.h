@@ -33,6 +33,7 @@ struct UplinkReport {
   static constexpr uint8_t kNoBgpSessionFlag = 4;
   // The shard has lost a ping, and asks the other replicas to measure their uplinks as it does.
   static constexpr uint8_t kRequestsMeasurementFlag = 8;
+  static constexpr uint8_t kUnansweredFlag = 16;  // No ping of the last probe was answered.
   static constexpr uint8_t kNoMeasurement = UINT8_MAX;
   // In probes. Shards' sessions with one neighbor end up to a keepalive interval apart, and return
   // up to a retry apart.

@@ -31,7 +31,8 @@ WitnessSet::WitnessSet(Context& context, const store::SliceRecord& record,
   for (const Candidate& candidate : ListBuddyCandidates(context.environment.GetClusterState(),
                                                         context.self.shard, /*rotation=*/0)) {
     if (witnesses_.size() == kMaxWitnessCount) break;
-    if (candidate.replica.shard != excluded_shard) witnesses_.push_back({candidate.replica.shard});
+    if (candidate.replica.shard == excluded_shard) continue;
+    witnesses_.push_back({candidate.replica.shard, !candidate.shares_failure_domain});
   }
 }
 
@@ -50,8 +51,10 @@ WitnessSet::Summary WitnessSet::Summarize(Time now) const {
   Summary summary{.witness_count = witnesses_.size()};
   for (const Witness& witness : witnesses_) {
     const PeerLink link = context_.environment.GetPeerLink(slice_, witness.shard);
+    summary.has_external_witness |= witness.is_external;
     if (now < witness.expiry_time) {
       ++summary.report_count;
+      summary.has_external_report |= witness.is_external;
       // A witness that has failed with the owner never corrects its report.
       summary.is_owner_heard |= witness.report.hears_owner && link.is_up;
       summary.is_record_outdated |= witness.report.knows_later_record;

@@ -24,9 +24,15 @@ class WitnessSet {
  public:
   struct Summary {
     bool AreAllSilent() const { return witness_count > 0 && report_count == 0; }
+    // Shards of this worker's failure domain also answer if that whole domain is cut off.
+    bool MayBeIsolated() const {
+      return AreAllSilent() || (has_external_witness && !has_external_report);
+    }
 
     size_t witness_count = 0;
     size_t report_count = 0;
+    bool has_external_witness = false;  // In another failure domain.
+    bool has_external_report = false;
     bool is_report_pending = false;  // From a witness with a healthy link.
     bool is_owner_heard = false;
     bool is_record_outdated = false;
@@ -44,6 +50,7 @@ class WitnessSet {
  private:
   struct Witness {
     ShardId shard{};
+    bool is_external = false;
     WitnessReport report;
     Time expiry_time = Time::min();
   };

@@ -117,6 +117,7 @@ UplinkReport UplinkMonitor::GetReport() const {
   const int flags = (loss_.ok() ? 0 : UplinkReport::kLossyFlag) |
                     (silence_.ok() ? 0 : UplinkReport::kSilentFlag) |
                     (bgp_session_.ok() ? 0 : UplinkReport::kNoBgpSessionFlag) |
+                    (consecutive_failure_count_ > 0 ? UplinkReport::kUnansweredFlag : 0) |
                     (requests_measurement_ ? UplinkReport::kRequestsMeasurementFlag : 0);
   return {.probe_count = static_cast<uint8_t>(probe_count_),
           .loss_count = static_cast<uint8_t>(losses_.count()),

@@ -1,0 +1,26 @@
+# An isolated failure domain took both replicas
+
+**Found by** a model tester of second faults. Release 0.7.0 has it too.
+
+**How it showed.** One of three domains lost the data network, and its two shards still reached each other and etcd. On the BGP fabric they then held both replicas of 13 or 14 of 24 slices, five or six of them taken from healthy owners.
+Those passed nothing, and the domain's reboot reset them. With routers it was 0 to 6 slices.
+
+**Cause.** Each rule for an isolated shard assumed that it hears nobody. A neighbor in the same domain was a witness against a healthy owner, and a learner that replaced a healthy buddy, before the outside could act.
+
+**Fix.** A shard of the own domain is no evidence of connectivity.
+
+- While all witnesses in other domains are silent, a buddy waits 250 ms, as if all were silent. An unusable one waits 2 s. A running owner has rewritten the record by then.
+- A learner in the owner's domain replaces an unreachable buddy from another only after 250 ms, and while the owner has a router and its last uplink probe was answered. Otherwise it waits 4 s, in which that buddy takes over.
+
+| Rejected | Why |
+|---|---|
+| Test only the worker's health | On the BGP fabric it stays healthy for 550 ms |
+| Wait that long in every case | After the loss of one of two domains, flows would be refused |
+| No bound on the waits | A gateway that ignores pings makes every shard unusable, and the loss of one of two domains would then stop admission for good |
+
+My first version made the unusable buddy wait 4 s too, and a seed reported that takeover as flapping.
+
+**What it costs.** If every other domain is lost, admission resumes up to 470 ms later. A cut that leaves the domain its routers and gateway still looks like that loss.
+So does a cut after which only the isolated domain reaches etcd, once the waits have ended.
+
+**Tests.** Three of the four cases of `IsolatedDomainTest` fail without the fix, and `LostDomainTest` bounds the cost. The tester's script passed five runs of five, on both fabrics, two of them with the reboot.
