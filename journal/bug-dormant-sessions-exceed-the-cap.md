@@ -18,10 +18,18 @@ My first version took any answer without a tag as the denial. But the host's dat
 | Wait in the overdue state | Entering it ends the wait for a replaced buddy's lease, on which the port's safety rests |
 | Take the tag in an answer as a packet | A host's entry often outlasts the session by a moment, and the session would then live for two timeouts |
 
-**Cost.** While a former replica has a lease, each idle session costs one more query and answer. If its agent is stopped, cut off or still of 0.7.0, it counts against the cap until a current agent answers, its VM is detached, or it would have been deleted.
+## Silence must not keep a session
 
-**What remains.** A host that has lost its table denies a connection that is still open. If only the former replica had served that, its revival can still exceed the cap, as can that of a session that 0.7.0 made dormant.
-`model/dormancy.pml` has no host, and so checks these cases. `OpenLimitIssuesTest.ConnectionWhoseHostHasLostItsTableCountsAgainstTheCap` shows the first.
+That fix waited for a denial. A model tester then showed three ordinary states in which none comes: a deleted device, a dead host, and an agent of 0.7.0, which the documented upgrade has everywhere for a while.
+After one machine's loss, 81 to 109 of 200 new flows of such a tenant were refused, which would have lasted for 25 minutes. Neither 0.7.0 nor the build before had that.
 
-**Tests.** `LongLeaseTest.FlowThatOnlyAFormerOwnerServesCountsAgainstTheCapUntilItEnds` and `test_idle_flow_leaves_the_cap_only_when_its_host_confirms_the_end`.
-The tests of a revival now send the host's denial themselves, with `LeaseScenario::MakeSessionDormant()`.
+So only a confirmation keeps the session: it becomes dormant 2 s after the first query without one, or 20 s after the last. A denial still ends the wait at once.
+Telling the three states from a host that is only cut off would need a new answer from the first and the third, and is impossible for the second.
+
+**Cost.** While a former replica has a lease, each idle session costs at least one more query.
+
+**What remains.** A live flow still leaves the cap if its agent is stopped or cut from the owner, or if its host has lost its table. Its revival can then exceed the cap. `model/dormancy.pml` has no host, and so checks these cases.
+
+**Tests.** `LongLeaseTest.FlowThatOnlyAFormerOwnerServesCountsAgainstTheCapUntilItEnds` and `IdleFlowOfADeadHostLeavesTheCapAfterAMachinesLoss`.
+`test_idle_flows_of_a_stopped_agent_keep_their_tenant_within_its_cap` and `OpenLimitIssuesTest.ConnectionWhoseHostHasLostItsTableCountsAgainstTheCap` are expected to fail.
+The tests of a revival send the host's denial themselves, with `LeaseScenario::MakeSessionDormant()`.

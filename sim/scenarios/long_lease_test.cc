@@ -64,25 +64,31 @@ TEST(LongLeaseTest, FlowThatOnlyADeposedOwnerServesKeepsItsPort) {
 
 // The cap is 1. The flow's host is cut from the owner, or only sends to the deposed one.
 TEST(LongLeaseTest, FlowThatOnlyAFormerOwnerServesCountsAgainstTheCapUntilItEnds) {
-  for (const bool does_owner_reach_host : {false, true}) {
-    LeaseScenario sim(MakeLongLeaseOptions());
-    sim.administrator().SetTenantSettings(kTenant, {.session_cap = 1});
-    sim.RunFor(500ms);
-    const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kUdp));
-    const Network::RuleId cut = sim.DeposeUnawareOwner();
-    const Network::RuleId host_cut = sim.CutLinks({Node::Host(0)}, {kShardB, kShardC, kShardD});
-    if (does_owner_reach_host) sim.network().RemoveRule(host_cut);
-    sim.ExpectOutboundTraffic(flow, kShortExpiryTime);
-    const Flow& second = sim.traffic().OpenFlow(sim.MakeFlowSpec(Protocol::kUdp, /*host=*/1));
-    sim.ExpectOutboundTraffic(flow, 400ms);
-    EXPECT_FALSE(second.public_endpoint);
+  LeaseScenario sim(MakeLongLeaseOptions());
+  sim.administrator().SetTenantSettings(kTenant, {.session_cap = 1});
+  sim.RunFor(500ms);
+  const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kUdp));
+  const Network::RuleId cut = sim.DeposeUnawareOwner();
+  sim.ExpectOutboundTraffic(flow, kShortExpiryTime + 3s);
+  const Flow& second = sim.traffic().OpenFlow(sim.MakeFlowSpec(Protocol::kUdp, /*host=*/1));
+  sim.ExpectOutboundTraffic(flow, 400ms);
+  EXPECT_FALSE(second.public_endpoint);
 
-    sim.traffic().AbandonFlow(flow);
-    if (!does_owner_reach_host) sim.network().RemoveRule(host_cut);
-    sim.RunFor(kShortExpiryTime);
-    EXPECT_TRUE(sim.TryNewFlow());
-    sim.network().RemoveRule(cut);
-  }
+  sim.traffic().AbandonFlow(flow);
+  sim.RunFor(kShortExpiryTime + 3s);
+  EXPECT_TRUE(sim.TryNewFlow());
+  sim.network().RemoveRule(cut);
+}
+
+TEST(LongLeaseTest, IdleFlowOfADeadHostLeavesTheCapAfterAMachinesLoss) {
+  LeaseScenario sim(MakeLongLeaseOptions());
+  sim.administrator().SetTenantSettings(kTenant, {.session_cap = 1});
+  sim.RunFor(500ms);
+  sim.traffic().AbandonFlow(sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kUdp)));
+  sim.cluster().CrashNode(kShardA);
+  sim.cluster().CrashNode(Node::Host(0));
+  sim.RunFor(kShortExpiryTime + 3s);
+  EXPECT_TRUE(sim.TryNewFlow());
 }
 
 TEST(LongLeaseTest, DormantSessionLeavesTheCapAndReturnsToItWithoutARefusal) {

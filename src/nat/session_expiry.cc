@@ -14,6 +14,9 @@ constexpr uint32_t kMaxSharedStepPageCount = 400;
 constexpr Duration kSharedStepInterval = 2 * kTickStepInterval;
 // After a late announcement, the host still has a whole tick for its answer.
 constexpr Tick kMinNoticeTickCount = 2;
+// How long an expired session stays in its cap without, and after, a confirmation by its host.
+constexpr Tick kFirstAnswerTickCount = 2s / kTickDuration;
+constexpr Tick kNextAnswerTickCount = 20s / kTickDuration;
 
 }  // namespace
 
@@ -31,7 +34,7 @@ void SessionExpiry::SetTimeoutPolicy(const TimeoutPolicy& policy) {
 }
 
 void SessionExpiry::StartOwning() {
-  announcement_indexes_.clear();
+  announcements_.clear();
   last_announcement_index_ = reported_index_ = 0;
   timers_.FireAllEarly();
 }
@@ -114,10 +117,10 @@ void SessionExpiry::HandleTimer(Time now, Tick tick, Session& session, VmProber&
   const Tick expiry_tick =
       std::max(lifetimes_.GetExpiryTick(session), lifetimes_.GetOutageExpiryTick(session));
   if (expiry_tick > tick + kExpiryNoticeTickCount ||
-      (session.is_expiring && !announcement_indexes_.contains(id))) {
+      (session.is_expiring && !announcements_.contains(id))) {
     tracker_.CancelExpiry(now, session);
   }
-  if (!session.is_expiring) announcement_indexes_.erase(id);
+  if (!session.is_expiring) announcements_.erase(id);
   const Tick due_tick = expiry_tick - (session.is_expiring ? 0 : kExpiryNoticeTickCount);
   if (due_tick > tick) {
     const Tick next_tick = std::min(due_tick, table_.reachability().QueueIfDue(tick, session));
@@ -129,9 +132,8 @@ void SessionExpiry::HandleTimer(Time now, Tick tick, Session& session, VmProber&
     timers_.SetTimer(session, tick + 1);
   } else if (lifetimes_.GetOverdueExpiryTick(session) > tick) {
     tracker_.ChangeIdleState(now, session, IdleState::kOverdue);
-  } else if (!has_flow_ended && lifetimes_.GetDormancyEndTick(session) > tick) {
-    QueryHost(tick, expiry_tick, session, prober);
-  } else {
+  } else if (has_flow_ended || lifetimes_.GetDormancyEndTick(session) <= tick ||
+             !TryQueryHost(tick, expiry_tick, session, prober)) {
     DeleteAfterLeases(now, tick, session);
   }
 }
@@ -140,7 +142,7 @@ void SessionExpiry::AnnounceExpiry(Time now, Session& session, VmProber& prober)
   session.is_expiring = true;
   table_.PublishSession(session);
   AddToBacklog(logger_.LogUpdate(now, session));
-  announcement_indexes_[table_.GetId(session)] = last_announcement_index_;
+  announcements_[table_.GetId(session)] = {last_announcement_index_};
   if (lifetimes_.CanOutageDelayExpiry()) {
     prober.SendReachabilityQuery(session,
                                  std::max(lifetimes_.GetIdleDuration(now, session), kTickDuration));
@@ -148,21 +150,32 @@ void SessionExpiry::AnnounceExpiry(Time now, Session& session, VmProber& prober)
 }
 
 bool SessionExpiry::IsBuddyActivityKnown(const Session& session) const {
-  return announcement_indexes_.at(table_.GetId(session)) <= reported_index_;
+  return announcements_.at(table_.GetId(session)).log_index <= reported_index_;
 }
 
-// A former replica may be serving the flow, so the session stays in its tenant's cap until the host
-// denies that. The queries back off, because the host may be dead.
-void SessionExpiry::QueryHost(Tick tick, Tick expiry_tick, Session& session, VmProber& prober) {
-  const Tick retry_tick = tick + std::max(tick - expiry_tick, kMinNoticeTickCount);
+// A former replica may be serving the flow, so the session stays in its tenant's cap while the host
+// confirms that. A dead host, one without the VM's device and one of 0.7.0 deny nothing.
+bool SessionExpiry::TryQueryHost(Tick tick, Tick expiry_tick, Session& session, VmProber& prober) {
+  Tick& deadline = announcements_.at(table_.GetId(session)).answer_deadline;
+  if (deadline == 0) deadline = tick + kFirstAnswerTickCount;
+  if (tick >= deadline) return false;
+  const Tick retry_tick =
+      tick + std::max(std::min(tick - expiry_tick, (deadline - tick) / 2), kMinNoticeTickCount);
   timers_.SetTimer(session,
                    lifetimes_.GetNextCheckTick(
                        tick, std::min(retry_tick, lifetimes_.GetDormancyEndTick(session))));
   prober.SendReachabilityQuery(session, /*idle_duration=*/0s);
+  return true;
+}
+
+void SessionExpiry::HandleLiveFlow(Time now, const Session& session) {
+  const auto found = announcements_.find(table_.GetId(session));
+  if (found == announcements_.end() || found->second.answer_deadline == 0) return;
+  found->second.answer_deadline = table_.clock().ToTick(now) + kNextAnswerTickCount;
 }
 
 void SessionExpiry::DeleteAfterLeases(Time now, Tick tick, Session& session) {
-  announcement_indexes_.erase(table_.GetId(session));
+  announcements_.erase(table_.GetId(session));
   if (const Tick end_tick = lifetimes_.GetDormancyEndTick(session); end_tick > tick) {
     if (session.idle_state != IdleState::kDormant) {
       AddToBacklog(tracker_.ChangeIdleState(now, session, IdleState::kDormant));

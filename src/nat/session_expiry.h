@@ -43,10 +43,17 @@ class SessionExpiry {
   Time RunTimers(Time now, VmProber& prober);
   // The host of `session` has answered a query, and no longer has the flow.
   void HandleFlowEnd(Time now, Session& session, VmProber& prober);
+  // It has answered that it still has the flow.
+  void HandleLiveFlow(Time now, const Session& session);
   // Like RunTimers(), for the queries that the timers have queued.
   Time SendQueries(Time now, VmProber& prober);
 
  private:
+  struct Announcement {
+    uint64_t log_index = 0;
+    Tick answer_deadline = 0;  // 0 before the first TryQueryHost().
+  };
+
   void AddToBacklog(uint64_t log_index);  // Of an Update.
   bool IsLogBacklogged();
   bool IsVmDetached(Time now, const Session& session) const;
@@ -54,7 +61,8 @@ class SessionExpiry {
                    bool has_flow_ended = false);
   void AnnounceExpiry(Time now, Session& session, VmProber& prober);
   bool IsBuddyActivityKnown(const Session& session) const;
-  void QueryHost(Tick tick, Tick expiry_tick, Session& session, VmProber& prober);
+  // Returns false once the host's answer is overdue.
+  bool TryQueryHost(Tick tick, Tick expiry_tick, Session& session, VmProber& prober);
   void DeleteAfterLeases(Time now, Tick tick, Session& session);
 
   SessionTable& table_;
@@ -67,9 +75,8 @@ class SessionExpiry {
   Time next_step_time_ = Time::min();
 
   DetachScan detach_scan_{table_};
-  // The log index of each announcement of this ownership, until the next timer that finds the
-  // session no longer expiring.
-  absl::btree_map<SessionId, uint64_t> announcement_indexes_;
+  // Those of this ownership, until the next timer that finds the session no longer expiring.
+  absl::btree_map<SessionId, Announcement> announcements_;
   uint64_t last_announcement_index_ = 0;
   size_t uncommitted_announcement_count_ = 0;  // An upper bound.
   uint64_t reported_index_ = 0;

@@ -24,6 +24,7 @@ void RenewalWaits::QueueForRenewal(Time now, const TransitPacket& packet, nat::S
 void RenewalWaits::HandleHostAnswer(Time now, tunnel::FlowTag tag, nat::Session& session) {
   const QueueKey key{WaitCause::kSessionCommit, table_.sessions().GetId(session)};
   const bool is_live = MayHaveLiveFlow(session, tag);
+  if (is_live) table_.nat().expiry().HandleLiveFlow(now, session);
   const bool has_expired =
       tag == tunnel::kExpiredFlowTag && session.protocol == packet::Protocol::kTcp;
   if ((!is_live && !has_expired) || queues_.GetCount(key) == 0) return;

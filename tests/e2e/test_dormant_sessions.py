@@ -1,17 +1,19 @@
 """The cap of a tenant whose idle flows a lost shard may still serve."""
 
+import contextlib
 import socket
-import time
 
+from harness.known_issues import check_promise, known_issue
 from harness.tenants import show_tenant
 from harness.waiting import wait_until
 
 SESSION_CAP = 20
 # The UDP timeout of the test, the 10 s by which a takeover extends it, and a margin.
-EXPIRY_TIME_S = 15
+EXPIRY_TIMEOUT_S = 30
 
 
-def test_idle_flow_leaves_the_cap_only_when_its_host_confirms_the_end(start_cluster):
+@known_issue("a flow whose agent is silent leaves the cap, and renews its session without quota")
+def test_idle_flows_of_a_stopped_agent_keep_their_tenant_within_its_cap(start_cluster):
     cluster = start_cluster(shards=3, routers=1, hosts=1, tenants=1,
                             settings={"timeouts.outage_extension": "0s"})
     cluster.run("tenant", "set", 1, f"--session-cap={SESSION_CAP}")
@@ -33,13 +35,10 @@ def test_idle_flow_leaves_the_cap_only_when_its_host_confirms_the_end(start_clus
     cluster.wait_until_healthy(without=["shard-0"])
     cluster.stop_node("host-0")  # Without its agent, the host keeps the entries of idle flows.
     cluster.run("tenant", "set", 1, "--udp-timeout=2s")
-    time.sleep(EXPIRY_TIME_S)
+    with contextlib.suppress(TimeoutError):
+        wait_until(lambda: count_sessions() == 0, "the flows have left the cap", EXPIRY_TIMEOUT_S)
     cluster.run("tenant", "set", 1, "--udp-timeout=default")
 
     wait_until(lambda: send_and_count_sessions(new_client) >= SESSION_CAP, "the cap is reached")
     for _ in range(5):
-        assert send_and_count_sessions(old_client) <= SESSION_CAP
-
-    cluster.start_node("host-0")
-    cluster.run("tenant", "set", 1, "--udp-timeout=2s")
-    wait_until(lambda: count_sessions() == 0, "all flows have left the cap")
+        check_promise(send_and_count_sessions(old_client) <= SESSION_CAP, "the cap is exceeded")
