@@ -15,7 +15,8 @@ Hosts kept the old one, so nine flows in ten needed a relay. They applied later 
 Now an offer of version 0, from a server without a map, counts as a lower one. A delta with another hash key than its base is refused, and a client fetches the whole map after any refusal.
 
 **What stays.** If placement is changed so quickly after the restore that the version reaches the hosts' within those 3 s, they keep their map.
-So the procedure still restarts them.
+So the procedure still restarts them. An offer has only a version, and comes from any shard, so that sequence looks like one shard that lags.
+A fetch after each lower offer would make all hosts load the whole map at most placement changes. A fix needs the map's creation time in the stamp of each datagram.
 
 **Tests.** `test_running_hosts_adopt_the_map_of_a_restored_backup`, `test_running_hosts_adopt_a_new_map_with_the_version_of_the_lost_one` and
 `MapTransferTest.ClientWithTheMapOfALostClusterFetchesTheWholeMap`.

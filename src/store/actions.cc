@@ -196,9 +196,7 @@ void InheritFromRemovedSlices(const ClusterState& state, SliceRecord& record) {
 }
 
 void SetFirstLocalIncarnation(const ShardRegistration* previous, ShardRegistration& registration) {
-  const bool is_same_machine = previous != nullptr && !registration.machine_id.empty() &&
-                               previous->machine_id == registration.machine_id &&
-                               previous->endpoint == registration.endpoint;
+  const bool is_same_machine = previous != nullptr && registration.SharesMachineWith(*previous);
   registration.lost_local_incarnations =
       is_same_machine ? previous->lost_local_incarnations : IncarnationRange();
   registration.first_local_incarnation =
