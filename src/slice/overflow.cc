@@ -279,9 +279,10 @@ Time Overflow::PollRecovery(Time now) {
 Time Overflow::Poll(Time now) {
   const Time deadline = std::min({PollClosure(now), PollRecovery(now), home_group_.Poll(now)});
   const nat::PortUsage ports = table_.sessions().ports().GetUsage();
+  // Also if all addresses are drained: the first flow must not get its target without reports.
   const bool is_short =
       table_.closure().IsClosed() ||
-      kShortageDivisor * (ports.free_count - ports.restricted_count) < ports.total_count;
+      kShortageDivisor * (ports.free_count - ports.restricted_count) <= ports.total_count;
   return std::min({deadline, directory_.Poll(now, is_short && !context_.IsDedicated()),
                    sweep_.Poll(now, last_id_)});
 }
