@@ -262,14 +262,17 @@ absl::Status AddShards(OperatorClient& client, std::span<const ShardId> shards, 
 absl::Status StartShardAction(OperatorClient& client, ShardAction action,
                               std::span<const ShardId> shards, bool is_forced, Duration timeout) {
   if (action == ShardAction::kAdd) return AddShards(client, shards, timeout);
+  std::vector<std::string> extra_keys;
+  if (action == ShardAction::kDrain) extra_keys.emplace_back(store::kAddressKeyPrefix);
   for (const ShardId shard : shards) {
     const auto plan = [&](const ClusterState& state) -> absl::StatusOr<store::Transaction> {
       if (action == ShardAction::kDrain) return PlanDrain(state, shard);
       if (action == ShardAction::kUndrain) return PlanUndrain(state, shard);
       return PlanEvacuation(state, shard);
     };
-    RETURN_IF_ERROR(action == ShardAction::kRemove ? RemoveShard(client, shard, is_forced)
-                                                   : client.ApplyCheckedChange(plan).status());
+    RETURN_IF_ERROR(action == ShardAction::kRemove
+                        ? RemoveShard(client, shard, is_forced)
+                        : client.ApplyCheckedChange(plan, extra_keys).status());
   }
   return absl::OkStatus();
 }
