@@ -33,7 +33,8 @@ Shard-3 then lost its machine before the snapshot's end, and the slice was reset
 
 It also ends a fault of the rolling upgrade: a router of 0.7.0 prefers a partial buddy to a stopped owner.
 
-**What it costs.** First packets wait for the snapshot again. With 2M sessions on one worker, builds without a partial buddy refused 110,000 to 368,000 packets, and at peak the longest wait was 320 to 470 ms instead of 160.
+**What it costs.** First packets wait for the snapshot again. In [three runs each](cost-of-the-fixes-0.8.0.md#failover-with-the-default-settings), 2M sessions on one worker refused 152,000 to 250,000 packets instead of none, and first packets waited up to 890 ms instead of 271 to 474.
+At peak the longest wait was 313 to 330 ms instead of 160, and nothing was refused. Those are the figures of 0.7.0.
 `OpenFaultIssuesTest.FlowIsAdmittedDuringASlowSnapshot` is an expected failure again.
 
 ## A slow snapshot that the partial buddy hid

@@ -32,3 +32,50 @@ The worker's median is 2.5% lower, and within the range of 0.7.0. The host's is 
 
 One profile of each build on a busy machine explains about 3%, and I found no more. The agent's main thread, which now compares devices and filters every 200 ms, went from 0.15% to 0.5% of a CPU, which is 0.07 us for a packet at this rate.
 The BPF programs went from about 17% to 19% of the receive threads' samples, though the two profiles fell on different rates. The rest is the kernel's. I changed nothing.
+
+## Failover with the default settings
+
+b1106c7a alternated with 47c36822 on a 32-vCPU AMD EPYC VM that ran nothing else. Both load tools also printed each iteration of a generator that took over 7 ms. Every run was valid, and none broke a flow. Bold figures miss their targets.
+
+| `peak-machine-losses.toml` | 0.7.0, run 1 | 2 | 0.8.0, run 1 | 2 | 3 |
+|---|---|---|---|---|---|
+| Steal, CPUs | 0.48 | 0.03 | 0.05 | 2.8 | 0.02 |
+| Longest wait of a first packet, ms | **345** | **327** | **324** | **330** | **313** |
+| Refused packets | 0 | 0 | 0 | 0 | 0 |
+| Two copies after, s | 0.44 | 0.37 | 0.37 | 0.38 | 0.39 |
+| Median stall, ms | 6.25 | 6.19 | 6.27 | 6.46 | 6.29 |
+| Longest stall in; out, ms | 7.7; 6.9 | 10.7; 10.0 | 7.1; 7.1 | **104.0; 104.8** | 10.3; 10.3 |
+| Lost packets | **10** | **7** | 0 | 0 | 0 |
+| Stranded packets | 814 | 764 | 799 | 1,070 | 830 |
+| First packet's p99, ms | **1.57** | **1.22** | 0.91 | 0.76 | 0.81 |
+| Packets per shard CPU-second | **90.3k** | **92.9k** | **91.3k** | **90.3k** | **92.7k** |
+| Packets per router CPU-second | 446k | 463k | 455k | 423k | 455k |
+| Bytes for each session | **1,192** | **1,191** | **1,437** | **1,439** | **1,436** |
+
+| `large-shard.toml` | 0.7.0 | 0.8.0, run 1 | 2 | 3 |
+|---|---|---|---|---|
+| Steal, CPUs | 0.19 | 0.78 | 0.27 | 0.14 |
+| Longest wait of a first packet, ms | **884** | **889** | **890** | **885** |
+| Refused packets | **199,750** | **249,533** | **170,771** | **151,741** |
+| Two copies after, s | **2.52** | **2.65** | **2.16** | **2.61** |
+| Longest stall in; out, ms | 8.0; 6.3 | 6.7; 6.0 | 6.3; 10.0 | 6.3; 5.8 |
+| Lost; stranded packets | 0; 7,096 | 0; 6,767 | 0; 6,890 | 0; 7,173 |
+| First packet's p99, ms | 0.80 | 0.94 | 0.79 | 0.80 |
+| Packets per shard CPU-second | 139k | 134k | 139k | 138k |
+| Packets per router CPU-second | 373k | 356k | 373k | 382k |
+| Bytes for each session | 842 | 857 | 856 | 855 |
+
+**Memory is the one clear cost**: 21% more at peak. An [earlier build](admission-during-a-snapshot.md#against-release-070) had 1,230 bytes, and the [larger index](bug-failover-overfills-the-tables.md) adds 38 MiB to each of 8 shards, or 210 bytes for each session.
+The median stall and the routers' CPU time show no cost of parsing the copies in a replay.
+
+**The stall of 105 ms** was not traced. It came in the only run with much steal, and 0.7.0 had one of 96 ms in an earlier run with a steal of 0.44.
+
+### Late probes
+
+Four of six [earlier runs](admission-during-a-snapshot.md#against-release-070) of 0.8.0 were invalid, three of them by a probe that was 24 to 30 ms late, and none of 0.7.0. That did not recur.
+
+| Suspect | Result |
+|---|---|
+| The sampling of slices and causes, or the larger rows of flows | The six runs above had both. Their longest iteration took 11 ms, and five took over 7 ms, against one in the three runs of 0.7.0 |
+| The scan of all flows for a probe of a released tuple | It was counted, and never ran |
+| Page faults beyond the reserved heap | No iteration over 7 ms had more than 15 |
