@@ -75,6 +75,17 @@ The fixture now gives a host as many flows as a shard has sessions, and 8 MiB of
 `test_fixture_creates_no_array_that_can_cause_a_takeover` bounds the sizes. I rejected a set of CPUs for each pytest worker: three CPUs would let a test's own clients starve its nodes.
 `cluster up` keeps its sizes, because a smaller table would limit a user's VM to fewer flows.
 
+The parallel tests then ran once, two at a time on five CPUs of a machine with a load of 70 to 200. A real-time thread also blocked one of those CPUs for 35 ms about twice a second.
+Of 616 tests one failed, and no expected failure passed. The delays above 100 ms revealed three more tests with default tables, which now have small ones.
+
+| Failure, also in repetitions of the load tests | Trace |
+|---|---|
+| `test_upgrade_to_another_protocol_version...` had a gap of 5.2 s | Its restarted nodes took 2 to 3.5 s to start, and etcd then 1 s to answer. Three more runs had gaps of 0.6 s |
+| `test_parts_keep_the_promises...` stranded 13 packets, against a bound of 10 | etcd took up to 550 ms for a takeover |
+| The same test lost 187 mappings | The border router's BIRD was silent for BGP's hold time of 3 s, so both routers lost their sessions. I had first blamed BFD, and did not find what blocked it |
+
+All three fit an overloaded machine, so those tests are unchanged in that respect. The load test passed its last six runs.
+
 ## The audit
 
 `scripts/audit` had failed 1 of 9 times on the BGP fabric, on a busy machine, and that record was not kept. With CI's arguments on 0.7.0, 10 of 15 runs passed.
