@@ -24,3 +24,11 @@ My first version made the unusable buddy wait 4 s too, and a seed reported that 
 So does a cut after which only the isolated domain reaches etcd, once the waits have ended.
 
 **Tests.** Three of the four cases of `IsolatedDomainTest` fail without the fix, and `LostDomainTest` bounds the cost. The tester's script passed five runs of five, on both fabrics, two of them with the reboot.
+
+## A slow etcd undid the fix
+
+A second model tester stalled etcd for 0.4 s at the cut. The domain's buddies then won their races, and the [exception for isolated replicas](bug-isolated-replicas-depose-each-other.md) let each unusable owner keep its slice while it had a learner, although that learner was in its own domain.
+Such a learner no longer counts. The tester's script then passed four variants of four, and `EverySliceLeavesTheDomainAlthoughTheStoreIsSlowForTheOthers` fails without the change.
+
+The same tester showed the remaining case on real processes: a domain that loses the hosts and the other shards, but not the fabric, dropped the replies of 36% of all flows. An owner needs up to 0.8 s to notice a silent host, and has chosen its buddy by then. No fix was tried.
+`PartlyIsolatedDomainTest.SlicesLeaveADomainThatIsCutFromHostsAndShards` is expected to fail.

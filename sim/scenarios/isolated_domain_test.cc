@@ -1,5 +1,7 @@
 // Several shards lose the data network, and still reach the store.
 
+#include <gtest/gtest-spi.h>
+
 #include "sim/scenarios/ownership_scenario.h"
 
 namespace shardnat::sim {
@@ -39,6 +41,8 @@ class DomainScenario : public OwnershipScenario {
     if (cuts_routers) CutLinks({kShardA, kShardB}, {kAllRouters});
   }
 
+  const std::vector<Node>& other_shards() const { return other_shards_; }
+
   int CountSlicesOfFirstDomain() const {
     int count = 0;
     for (int index = 0; index < slice_count_; ++index) {
@@ -70,8 +74,36 @@ TEST_P(IsolatedDomainTest, EverySliceLeavesTheDomainAndSurvivesItsLoss) {
   }
 }
 
+// The domain's buddies then take slices from healthy owners, which must get them back.
+TEST_P(IsolatedDomainTest, EverySliceLeavesTheDomainAlthoughTheStoreIsSlowForTheOthers) {
+  const auto [shard_count, cuts_routers] = GetParam();
+  for (const Duration duration : {400ms, 3000ms}) {
+    SCOPED_TRACE(FormatDuration(duration));
+    DomainScenario sim(shard_count, /*seed=*/1);
+    const Network::RuleId stall =
+        sim.network().HoldMessages({.from = sim.other_shards(), .to = {kStore}});
+    sim.IsolateFirstDomain(cuts_routers);
+    sim.RunFor(duration);
+    sim.network().RemoveRule(stall);
+    sim.RunFor(10s);
+    EXPECT_EQ(sim.CountSlicesOfFirstDomain(), 0);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(ShardsAndCuts, IsolatedDomainTest,
                          ::testing::Combine(::testing::Values(4, 6), ::testing::Bool()));
+
+// A known issue: with its routers and its gateway, the domain takes the others for dead.
+TEST(PartlyIsolatedDomainTest, SlicesLeaveADomainThatIsCutFromHostsAndShards) {
+  DomainScenario sim(/*shard_count=*/6, /*seed=*/1);
+  sim.CutLinks({kShardA, kShardB}, sim.other_shards());
+  sim.CutLinks({kShardA, kShardB}, {kAllHosts});
+  for (const Time end = sim.now() + 10s; sim.now() < end; sim.RunFor(100ms)) {
+    for (const Flow& flow : sim.traffic().flows()) sim.traffic().SendPacket(flow, Side::kServer);
+  }
+  const int slice_count = sim.CountSlicesOfFirstDomain();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(slice_count, 0), "slice_count");
+}
 
 // The survivors hear no other domain either.
 TEST(LostDomainTest, OnlyOtherDomainRefusesNoFlow) {

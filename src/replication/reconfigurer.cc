@@ -360,8 +360,10 @@ Time Reconfigurer::ProveLivenessInStore(Time now) {
   // acked has itself taken over. A dead host is silent for both replicas, and a swap back would
   // restart the snapshot that can move the slice to a third shard.
   const bool has_taken_over = log_.buddy() != nullptr && !log_.buddy()->acked_generation();
+  const bool has_successor = has_learner && !MayLearnerShareIsolation(now);
   if (log_.buddy() == nullptr || IsBuddyLinkUp() ||
-      (context_.environment.GetHealth() == Health::kUnusable && !(has_taken_over && has_learner)) ||
+      (context_.environment.GetHealth() == Health::kUnusable &&
+       !(has_taken_over && has_successor)) ||
       (context_.environment.MayBeCutFromHost() && !has_taken_over)) {
     liveness_proof_time_ = kNever;
     return kNever;
@@ -378,8 +380,7 @@ Time Reconfigurer::ProveLivenessInStore(Time now) {
       std::max(first_timeout, GetLivenessProofTimeout(generation - generation_before_proofs_));
   const Time due_time = liveness_proof_time_ + timeout / kProofsPerTimeout;
   if (now < due_time) return due_time;
-  const bool is_proposal_due =
-      has_learner && log_.CanProposeLearner() && !MayLearnerShareIsolation(now);
+  const bool is_proposal_due = has_successor && log_.CanProposeLearner();
   if (!log_.is_learner_proposed() && !is_proposal_due && records_.CanWrite(now)) {
     liveness_proof_time_ = now;
     records_.SubmitForcedWrite(now);

@@ -8,8 +8,10 @@ import pytest
 
 from harness.admin_proxy import delay_first_response
 from harness.api import Api
+from harness.known_issues import check_promise, known_issue
 from harness.vms import get_vm_states
 from harness.waiting import wait_until
+from test_open_issues import becomes_true
 from test_vm_command_failures import reset_connection_unnoticed
 
 
@@ -39,6 +41,19 @@ def test_put_waits_for_a_source_that_is_briefly_unavailable(start_cluster):
     assert api.send_request("PUT", "/v1/vms/1000", body)[0] == 200
     restoration.join()
     wait_until(lambda: not cluster.run_json("session", "list")["sessions"], "the session ends", 20)
+
+
+@known_issue("nobody copies the flow entries of an agent that returns after the move")
+def test_put_copies_the_flow_entries_of_a_source_that_returns_later(start_cluster):
+    cluster = start_cluster(shards=2, settings={"timeouts.tcp_closed": "5s"})
+    api = Api(cluster)
+    reset_connection_unnoticed(cluster)
+    cluster.stop_node("host-0")
+    body = {"tenant": 1, "address": "10.0.0.2", "host": "host-1", "device": "tun7"}
+    assert api.send_request("PUT", "/v1/vms/1000", body)[0] == 200
+    cluster.start_node("host-0")
+    check_promise(becomes_true(lambda: not cluster.run_json("session", "list")["sessions"], 12),
+                  "the closed connection keeps its session")
 
 
 def test_attach_leaves_the_destination_of_a_later_move(start_cluster):
