@@ -4,8 +4,10 @@ from harness.known_issues import check_promise, known_issue
 from harness.overload import WORKLOAD, run_load
 
 KNOWN_ISSUE_BOUNDS = {"max_owner_change_count", "max_redundancy_recovery_s",
-                      "max_steady_first_packet_loss_fraction", "max_steady_packet_loss_fraction",
-                      "max_unexcused_connect_failure_count"}
+                      "max_steady_first_packet_loss_fraction", "max_steady_packet_loss_fraction"}
+# The known issue explains no violation of these.
+SAFETY_BOUNDS = {"max_double_binding_count", "max_misdelivered_packet_count",
+                 "max_corrupted_packet_count", "max_early_port_reuse_count"}
 
 
 def test_three_times_the_capacity_and_a_crash_break_no_flow(tmp_path):
@@ -22,4 +24,5 @@ def test_three_times_the_capacity_and_a_crash_break_no_flow(tmp_path):
 def test_starved_workers_keep_their_slices_and_admit_quiet_tenants(tmp_path):
     run = run_load(WORKLOAD, tmp_path, "events[0].cpu_fraction=0.015",
                    "flow_classes[0].arrival_rate_per_s=400")
+    assert SAFETY_BOUNDS.isdisjoint(run["failed_bounds"]), (run["failed_bounds"], run["examples"])
     check_promise(run["failed_bounds"] == [], run["failed_bounds"])
