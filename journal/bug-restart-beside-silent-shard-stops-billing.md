@@ -6,11 +6,11 @@
 
 **Cause.** A holder counted as complete only after it had compared its files with its partner's, and kept that in memory.
 
-**Fix.** A shard creates the file `caught-up` once it has fetched and verified all that it must hold. What it misses while it is stopped goes to a third shard. So with one silent member, such a holder and the other answering shards have every copied count.
-With two silent members, or a new disk, the comparison is still required.
+**A fix that was undone.** A shard created a file once it had fetched all that it must hold, and then counted as complete while only one member was silent. I assumed that what it misses while it is stopped goes to a third shard.
+A model tester of the fix stopped the third shard too, let the source run alone, and then crashed it and started the others. The sum of an ended period was 40 of 840 packets, with exit code 0, and that read sealed it. A wrong sum is worse than a waiting cursor.
+
+**Not tried.** The holder could save that its partner fell silent while it was still complete, with that partner's registration, and rely on that only while the registration stays.
 
 **Rejected.** Sealing without any complete holder, because a month's sum could then lack a shard's counts without an error.
 
-**Cost.** If a disk is restored from an old image while its partner is down, the counts in between are late: they appear once, in a later minute.
-
-**Tests.** `test_minute_is_sealed_after_a_restart_beside_a_silent_shard`, `ReplicatorTest.RestartedHolderCoversASourceOnlyWithItsDiskAndOneSilentMember`.
+**Tests.** `test_minute_is_sealed_after_a_restart_beside_a_silent_shard` is expected to fail. `test_sum_fails_without_the_only_shard_that_ran_in_its_period` guards against the undone fix.

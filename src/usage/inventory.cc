@@ -69,8 +69,7 @@ nlohmann::json ToJson(const Inventory& inventory) {
                          {"first_retained_minute", inventory.first_retained_minute},
                          {"next_file_start", inventory.next_file_start},
                          {"ledger_sequence", inventory.ledger_sequence},
-                         {"retention_length", inventory.retention_length},
-                         {"has_caught_up", inventory.has_caught_up}};
+                         {"retention_length", inventory.retention_length}};
   if (inventory.step_minute) json["step_minute"] = *inventory.step_minute;
   if (inventory.incarnation) json["incarnation"] = *inventory.incarnation;
   for (const StoredFile& file : inventory.files) {
@@ -89,7 +88,6 @@ absl::StatusOr<Inventory> ParseInventory(const nlohmann::json& json) try {
   inventory.ledger_sequence = json.value("ledger_sequence", uint64_t{0});
   inventory.retention_length = json.value("retention_length", Minute{0});
   if (json.contains("step_minute")) inventory.step_minute = json["step_minute"].get<Minute>();
-  inventory.has_caught_up = json.value("has_caught_up", false);
   for (const bool is_pinned : {false, true}) {
     for (const bool is_damaged : {false, true}) {
       const auto list = json.find(GetListKey(is_pinned, is_damaged));
@@ -146,18 +144,8 @@ std::vector<ShardId> ListSilentMembers(const store::ClusterState& state,
 std::vector<ShardId> ListUncoveredSources(const store::ClusterState& state,
                                           const Inventories& inventories) {
   std::vector<ShardId> sources;
-  const size_t silent_count = ListSilentMembers(state, inventories).size();
-  if (silent_count == 0) return sources;
-  // What a holder has missed while it was stopped went to another shard. So one silent member has
-  // no file alone, unless a disk is new.
-  const auto has_caught_up = [&](ShardId holder) {
-    const auto inventory = inventories.find(holder);
-    return inventory != inventories.end() && inventory->second.has_caught_up;
-  };
+  if (ListSilentMembers(state, inventories).empty()) return sources;
   for (const auto& [source, intent] : state.intents) {
-    if (silent_count < kCopyCount &&
-        std::ranges::any_of(SelectHolders(state, source), has_caught_up))
-      continue;
     if (!FindCompleteHolder(state, inventories, source)) sources.push_back(source);
   }
   return sources;

@@ -24,7 +24,6 @@ struct Inventory {
   uint64_t ledger_sequence = 0;
   Minute retention_length = 0;
   std::optional<Minute> step_minute;  // See StepDetector.
-  bool has_caught_up = false;  // Some process has fetched all required files to the present disk.
 
   bool SupportsLedger() const { return incarnation.has_value(); }
 };

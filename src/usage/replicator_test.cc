@@ -131,18 +131,6 @@ TEST_F(ReplicatorTest, CountsSurviveTheLossOfEveryDiskInTurn) {
   }
 }
 
-TEST_F(ReplicatorTest, RestartedHolderCoversASourceOnlyWithItsDiskAndOneSilentMember) {
-  Inventories inventories = ListInventories();
-  inventories.erase(kOrigin);
-  Inventory& partner = inventories.at(GetPartner());
-  partner.synchronized_sources.clear();
-  EXPECT_THAT(ListUncoveredSources(state_, inventories), testing::Contains(kOrigin));
-  partner.has_caught_up = true;
-  EXPECT_THAT(ListUncoveredSources(state_, inventories), testing::IsEmpty());
-  inventories.erase(RankHolders(state_, kOrigin).at(2));
-  EXPECT_THAT(ListUncoveredSources(state_, inventories), testing::Contains(kOrigin));
-}
-
 TEST_F(ReplicatorTest, CountsSurviveTheRemovalOfBothHoldersInTurn) {
   ASSERT_TRUE(PushMinute(kFirstMinute).ok());
   for (const ShardId id : SelectHolders(state_, kOrigin)) {

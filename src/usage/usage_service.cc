@@ -4,7 +4,6 @@
 
 #include "base/status.h"
 #include "os/clock.h"
-#include "os/file.h"
 #include "usage/holders.h"
 
 namespace shardnat::usage {
@@ -16,8 +15,6 @@ constexpr Duration kMergeInterval = 10s;
 constexpr Duration kVerificationInterval = 2s;
 // Per verification. 170 GB take a day.
 constexpr uint64_t kScrubSize = 4 << 20;
-// See Inventory::has_caught_up.
-constexpr std::string_view kCaughtUpFileName = "caught-up";
 
 WallTime ReadWallClock() { return std::chrono::system_clock::now(); }
 
@@ -138,7 +135,6 @@ absl::Status UsageService::LoadFiles() {
   if (is_loaded_) return absl::OkStatus();
   RETURN_IF_ERROR(files_.Load());
   ledger_.Load();
-  if (os::ReadFile(options_.settings.directory / kCaughtUpFileName).ok()) has_caught_up_ = true;
   is_loaded_ = true;
   return absl::OkStatus();
 }
@@ -147,23 +143,7 @@ absl::Status UsageService::MaintainFiles() {
   RETURN_IF_ERROR(LoadFiles());
   files_.ExpireFiles(GetFirstRetainedMinute(), options_.settings.retention_days);
   RETURN_IF_ERROR(files_.Save());
-  RETURN_IF_ERROR(ledger_.Save());
-  return RecordCatchUp();
-}
-
-absl::Status UsageService::RecordCatchUp() {
-  // A shard that knows of no member has compared nothing.
-  if (has_caught_up_ || replicator_.GetSynchronizedSources().empty() || IsCatchingUp()) {
-    return absl::OkStatus();
-  }
-  RETURN_IF_ERROR(os::WriteFileAtomically(options_.settings.directory / kCaughtUpFileName, "",
-                                          os::kPrivateFileMode));
-  has_caught_up_ = true;
-  return absl::OkStatus();
-}
-
-bool UsageService::IsCatchingUp() {
-  return !is_verified_ || replicator_.IsCatchingUp(os::ReadClock());
+  return ledger_.Save();
 }
 
 void UsageService::VerifyFiles(const std::stop_token& stop_token) {
@@ -226,7 +206,7 @@ void UsageService::UpdateStatus(absl::Status& previous, const absl::Status& stat
 
 ServiceStatus UsageService::GetStatus() {
   // In this order, damage that a verification finds cannot go unreported.
-  const bool is_catching_up = IsCatchingUp();
+  const bool is_catching_up = !is_verified_ || replicator_.IsCatchingUp(os::ReadClock());
   const std::vector<StoredFile> files = files_.ListFiles();
   const std::lock_guard lock(status_mutex_);
   // One failed push is normal when a shard crashes.
@@ -242,8 +222,7 @@ absl::StatusOr<Inventory> UsageService::GetInventory(Period period) {
   Inventory inventory = {.synchronized_sources = replicator_.GetSynchronizedSources(),
                          .first_retained_minute = GetFirstRetainedMinute(),
                          .ledger_sequence = ledger_.GetSequence(),
-                         .retention_length = options_.settings.retention_days * kMinutesPerDay,
-                         .has_caught_up = has_caught_up_};
+                         .retention_length = options_.settings.retention_days * kMinutesPerDay};
   {
     const std::lock_guard lock(recorder_mutex_);
     inventory.open_minute = recorder_.GetFirstUncopiedMinute();

@@ -65,8 +65,6 @@ class UsageService {
   absl::Status PushFiles();
   absl::Status LoadFiles();
   absl::Status MaintainFiles();
-  absl::Status RecordCatchUp();
-  bool IsCatchingUp();
   void VerifyFiles(const std::stop_token& stop_token);
   void MergeHours(const std::stop_token& stop_token);
   Minute GetFirstRetainedMinute() const;
@@ -79,10 +77,9 @@ class UsageService {
   FileStore files_;
   LedgerCopy ledger_;
   std::atomic<bool> is_loaded_ = false;
-  std::atomic<bool> is_verified_ = false;    // Whether every loaded file has been verified.
-  std::atomic<bool> has_caught_up_ = false;  // See Inventory.
-  std::mutex push_mutex_;                    // Serializes PushFiles().
-  Time next_merge_time_;                     // Only for the pulling thread.
+  std::atomic<bool> is_verified_ = false;  // Whether every loaded file has been verified.
+  std::mutex push_mutex_;                  // Serializes PushFiles().
+  Time next_merge_time_;                   // Only for the pulling thread.
   std::mutex recorder_mutex_;
   Recorder recorder_;                // Guarded by recorder_mutex_.
   StepDetector step_detector_;       // Guarded by recorder_mutex_.

@@ -11,6 +11,7 @@ from pathlib import Path
 from harness.api import Api
 from harness.cluster import run_command
 from harness.etcd import EtcdClient
+from harness.known_issues import check_promise, known_issue
 from harness.usage_files import get_usage_directory, write_usage_file
 from harness.waiting import wait_until
 
@@ -247,6 +248,7 @@ def test_forward_step_of_all_clocks_seals_no_future_minute(start_cluster, tmp_pa
     wait_until(lambda: count_packets(cluster, *period) == 2, "both packets are in the next hour")
 
 
+@known_issue("a restarted shard cannot confirm that it has all files of a silent one")
 def test_minute_is_sealed_after_a_restart_beside_a_silent_shard(start_cluster):
     cluster = start_cluster(shards=3)
     minute = get_current_minute() - 10
@@ -254,7 +256,29 @@ def test_minute_is_sealed_after_a_restart_beside_a_silent_shard(start_cluster):
     cluster.stop_node(partner)
     cluster.start_node(partner)
     cluster.wait_until_healthy(without=["shard-0"])
-    assert count_packets(cluster, "--to", (minute + 5) * 60) == 5
+    result = cluster.run("tenant", "usage", 1, "--to", (minute + 5) * 60, "--json", check=False)
+    assert result.returncode == 0 or "all counts of shard-0" in result.stderr
+    check_promise(result.returncode == 0, result.stderr)
+    assert json.loads(result.stdout)["outbound_packets"] == 5
+
+
+def test_sum_fails_without_the_only_shard_that_ran_in_its_period(start_cluster):
+    cluster = start_cluster(shards=3, hosts=1, tenants=1)
+    minute = get_current_minute() - 10
+    wait_for_status_check(cluster)
+    time.sleep(2)  # For anything that the shards save once they have caught up.
+    for shard in SHARDS:
+        cluster.crash_node(shard)
+    write_usage_file(get_usage_directory(cluster, "shard-0"), "shard-0", minute, 1, 5)
+    for shard in SHARDS[1:]:
+        cluster.start_node(shard)
+
+    def query_started_shards():
+        result = cluster.run("tenant", "usage", 1, "--to", (minute + 5) * 60, "--json", check=False)
+        return json.loads(result.stdout or "{}").get("silent_shards") == ["shard-0"] and result
+
+    result = wait_until(query_started_shards, "the other shards answer")
+    assert result.returncode == 1 and "all counts of shard-0" in result.stderr
 
 
 def test_loss_of_both_copies_fails_only_the_queries_of_their_minute(start_cluster):
