@@ -9,6 +9,9 @@
 
 **Fix.** The search continues past such reports for a minute. Among logs that name the same flow, one whose replica was confirmed at that time wins, and then one with a committed end.
 
+A third cause needed no kept port. For a query at a session's first packet, only the logs of its first replicas had the exact start. Later replicas had the end, but a start that was rounded past the query.
+Likewise, the replicas that had logged an end could lose the slice before the query's time. Such a log now adds that end to its answer, and it counts if another log binds that session.
+
 **Not bugs.** The checker also reported `bound` after a session's end, with that end, which is how a kept port looks. And it reported `unknown` for a free port while no replica was running.
 
-**Tests.** `WhoisTest.FindsTheEndBeforeTheReportsOfAKeptPort`, `MergeRepliesTest.PrefersTheSessionThatACurrentReplicaKnows`.
+**Tests.** `WhoisTest.FindsTheEndBeforeTheReportsOfAKeptPort`, `WhoisTest.ReportsTheEndOfASessionWhoseRoundedStartFollowsThePeriod`, `MergeRepliesTest.PrefersTheSessionThatACurrentReplicaKnows`.

@@ -111,6 +111,22 @@ void ApplyLaterRecords(const Evidence& evidence, const CoverageHistory& history,
   }
 }
 
+std::optional<BindingRecord> FindNearbyEnd(const Evidence& evidence, const CoverageHistory& history,
+                                           WallTimeRange period) {
+  // A start from a snapshot is rounded.
+  if (std::optional<BindingRecord> next = evidence.next;
+      next && next->start_time < period.last + kMaxStartTimeError &&
+      history.HasValidTable(next->time)) {
+    ApplyLaterRecords(evidence, history, *next);
+    if (IsCommittedEnd(*next)) return next;
+  }
+  // The port has outlasted this replica. A shorter session would look like its successor.
+  const std::optional<BindingRecord>& previous = evidence.previous;
+  const bool has_kept_port = previous && previous->kind == EventKind::kEnded &&
+                             previous->start_time + 2 * kMaxStartTimeError < previous->time;
+  return has_kept_port ? previous : std::nullopt;
+}
+
 Attribution EvaluateEvidence(const Evidence& evidence, const CoverageHistory& history,
                              WallTimeRange period) {
   const bool is_next_valid = evidence.next && history.HasValidTable(evidence.next->time);
@@ -154,7 +170,10 @@ absl::StatusOr<Attribution> FindAttribution(const std::filesystem::path& directo
                    CollectEvidence(directory, public_endpoint, period, lease));
   const CoverageHistory history(evidence.coverages, lease);
   Attribution attribution = EvaluateEvidence(evidence, history, period);
-  if (!attribution.binding) return attribution;
+  if (!attribution.binding) {
+    attribution.nearby_end = FindNearbyEnd(evidence, history, period);
+    return attribution;
+  }
   BindingRecord& binding = *attribution.binding;
   // The next session on a kept port starts after that end, also if the first was short.
   if (const std::optional<BindingRecord>& end = evidence.before_reports;

@@ -22,6 +22,8 @@ struct Attribution {
   std::optional<BindingRecord> binding;
   // With kBound: the replica was current. A former one may miss the port's next session.
   bool is_confirmed = false;
+  // Without kBound: the end of a session that another log may bind, but whose end it may lack.
+  std::optional<BindingRecord> nearby_end;
 };
 
 std::string_view GetName(Attribution::Verdict verdict);

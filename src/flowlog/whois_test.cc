@@ -117,6 +117,26 @@ TEST_F(WhoisTest, JoinsCreationWithDeletionWhoseStartIsRounded) {
   EXPECT_EQ(QueryLog(10)->binding->time, MakeTime(20));
 }
 
+TEST_F(WhoisTest, ReportsTheEndOfASessionWhoseRoundedStartFollowsThePeriod) {
+  BindingRecord record{MakeTime(15), EventKind::kActive, MakeTime(10) + 80ms, kEndpoint};
+  AddBinding(record);
+  record.kind = EventKind::kDeleted;
+  record.time = MakeTime(20);
+  record.end_reason = nat::EndReason::kClosed;
+  AddBinding(record);
+  AddCoverage(20, /*table_start=*/15);
+  EXPECT_EQ(GetVerdict(10), Verdict::kNotCovered);
+  EXPECT_EQ(QueryLog(10)->nearby_end.value().time, MakeTime(20));
+  EXPECT_EQ(QueryLog(9)->nearby_end, std::nullopt);
+}
+
+TEST_F(WhoisTest, ReportsTheEndOfAPortThatHasOutlastedTheReplica) {
+  AddBinding(20, EventKind::kEnded, 10, 1);
+  AddCoverage(20);
+  EXPECT_EQ(GetVerdict(25), Verdict::kNotCovered);
+  EXPECT_EQ(QueryLog(25)->nearby_end.value().time, MakeTime(20));
+}
+
 TEST_F(WhoisTest, FindsTheEndBeforeTheReportsOfAKeptPort) {
   AddBinding(10, EventKind::kCreated, 10, 1);
   AddBinding(20, EventKind::kEnded, 10, 1);

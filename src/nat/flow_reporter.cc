@@ -81,12 +81,30 @@ void FlowReporter::ReportRevival(Time now, const Session& session, bool is_owner
 }
 
 void FlowReporter::ReportAtCommit(Time now, const FlowEvent& event, uint64_t position) {
-  if (position == 0) return SendEvent(now, event);
+  position == 0 ? SendEvent(now, event) : DeferEvent(now, event, position);
+}
+
+void FlowReporter::RestoreEnd(Time time, const Session& session, EndReason reason) {
+  if (sink_ == nullptr) return;
+  FlowEvent event = MakeEvent(time, FlowEvent::Kind::kEnded, session, /*is_owner=*/false);
+  event.end_reason = reason;
+  DeferEvent(time, event, /*position=*/0);
+}
+
+void FlowReporter::MarkDeferredEnd(const FlowEvent& event, bool is_deferred) {
+  if (event.kind != FlowEvent::Kind::kEnded) return;
+  if (Session* const session = store_.FindByPublicEndpoint(event.public_endpoint)) {
+    session->deferred_end = is_deferred ? 1 + ToNumber(event.end_reason) : 0;
+  }
+}
+
+void FlowReporter::DeferEvent(Time time, const FlowEvent& event, uint64_t position) {
+  MarkDeferredEnd(event, /*is_deferred=*/true);
   if (IsPortRelease(event.kind)) {
     ShrinkIfSparse(release_numbers_);
     release_numbers_.emplace(event.public_endpoint, first_event_number_ + deferred_events_.size());
   }
-  deferred_events_.push_back({event, now, position});
+  deferred_events_.push_back({event, time, position});
 }
 
 void FlowReporter::SettleRelease(const FlowEvent& next_event) {
@@ -111,6 +129,7 @@ void FlowReporter::HandleCommit(uint64_t position) {
   while (!deferred_events_.empty() && deferred_events_.front().position <= position) {
     if (const DeferredEvent& deferred = deferred_events_.front(); !deferred.is_revoked) {
       SendEvent(deferred.time, deferred.event);
+      MarkDeferredEnd(deferred.event, /*is_deferred=*/false);
     }
     deferred_events_.pop_front();
     ++first_event_number_;

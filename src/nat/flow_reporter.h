@@ -33,6 +33,8 @@ class FlowReporter {
   // `kind` is kEnded, kReleased or kDeleted.
   void ReportEnd(Time now, FlowEvent::Kind kind, const Session& session, bool is_owner,
                  EndReason reason, std::optional<EndStamp> stamp, uint64_t position);
+  // For an end at `time` that the previous process had deferred. It waits for the next commit.
+  void RestoreEnd(Time time, const Session& session, EndReason reason);
   // The next connection of the ended `session` has started.
   void ReportRevival(Time now, const Session& session, bool is_owner, uint64_t position);
   // For a session whose Create this replica has repeated, because no owner may have committed it.
@@ -57,6 +59,9 @@ class FlowReporter {
   FlowEvent MakeEvent(Time now, FlowEvent::Kind kind, const Session& session, bool is_owner) const;
   void SendEvent(Time time, const FlowEvent& event);
   void ReportAtCommit(Time now, const FlowEvent& event, uint64_t position);
+  void DeferEvent(Time time, const FlowEvent& event, uint64_t position);
+  // Sets Session::deferred_end if `event` is of kind kEnded.
+  void MarkDeferredEnd(const FlowEvent& event, bool is_deferred);
   // Reports or discards the release of the endpoint that `next_event` binds.
   void SettleRelease(const FlowEvent& next_event);
   void ReportActiveSessions(Time now, bool is_owner);

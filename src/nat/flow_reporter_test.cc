@@ -196,8 +196,44 @@ TEST_F(FlowReporterTest, RestartKeepsTheStartOfTheNextConnection) {
   now_ += 3s;
   EXPECT_EQ(get_age_after_restart(), ToTickCount(3s));
   // Release 0.7.0 has saved the end of a host's outage there.
-  session_->revival_delay = owner_.table().clock().ToTick(now_);
+  const Tick tick = owner_.table().clock().ToTick(now_);
+  session_->revival_delay = tick;
+  session_->deferred_end = tick >> 28;
   EXPECT_EQ(get_age_after_restart(), ToTickCount(18s));
+}
+
+TEST_F(FlowReporterTest, RestartLogsOnlyAnEndThatAwaitedItsCommit) {
+  const auto list_events_after_restart = [&] {
+    RecordingSink sink(0s);
+    TestReplica next(kSettings, 32, now_, &sink);
+    EXPECT_TRUE(next.Restore(now_, {.sessions = {session_}}).ok());
+    EXPECT_THAT(sink.kinds, ElementsAre(kActive));
+    next.StartOwning(now_);
+    next.CommitLog(now_);
+    return sink.events;
+  };
+  KeepPortForFormerReplica();
+  owner_.logger().EndSession(now_, *session_, EndReason::kIdleTimeout);
+  now_ += 3s;
+  const std::vector<FlowEvent> events = list_events_after_restart();
+  ASSERT_EQ(events.size(), 2);
+  EXPECT_EQ(events[1].kind, kEnded);
+  EXPECT_EQ(events[1].end_reason, EndReason::kIdleTimeout);
+  EXPECT_EQ(events[1].age, 5s);
+  owner_.CommitLog(now_);
+  EXPECT_EQ(list_events_after_restart().size(), 1);
+}
+
+// A known issue: see journal/bug-killed-shard-loses-log-records.md.
+TEST_F(FlowReporterTest, RestartedBuddyLogsADeleteThatAwaitedItsCommit) {
+  owner_.logger().Delete(now_, *session_);
+  ApplyLastRecord();
+  ASSERT_EQ(buddy_.table().GetSessionCount(), 0);
+  const QuarantineQueue& queue = buddy_.table().ports().GetQuarantineQueue();
+  TestReplica next(kSettings, 32, now_, &buddy_sink_);
+  ASSERT_TRUE(next.Restore(now_, {.releases = {queue.GetEntry(queue.GetBegin()).release}}).ok());
+  next.StartOwning(now_, Inheritance::kRecent);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(buddy_sink_.kinds, ElementsAre(kCreated, kDeleted)), "kinds");
 }
 
 TEST_F(FlowReporterTest, SnapshotsReceiverLogsTheStartOfTheNextConnection) {

@@ -111,9 +111,11 @@ struct alignas(32) Session : SessionHeader {
   // See SessionLifetimes for these three.
   uint32_t creation_tick = 0;
   uint32_t takeover_tick = 0;  // A lower bound of GetTakeoverTick(), and equal to it if overdue.
+  // Release 0.7.0 has a tick or 0 in place of these two, and does not restore it.
   // From `creation_tick` to the start of the flow that has last revived the session, for reports.
-  // Release 0.7.0 has a tick or 0 here, and does not restore it.
-  uint32_t revival_delay = 0;
+  uint32_t revival_delay : 28 = 0;
+  // 1 + the EndReason while this replica's record of the end waits for its commit, or else 0.
+  uint32_t deferred_end : 4 = 0;
   uint32_t contact_tick = 0;  // Of the last contact with the VM, or the last query.
   uint32_t timer_tick = 0;    // See SessionTimers. 0 if no timer is running.
   uint32_t checksum = 0;      // See ComputeChecksum().

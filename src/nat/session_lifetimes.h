@@ -48,6 +48,7 @@ class SessionLifetimes {
   void RecordCreation(Time now, Session& session);
   void RecordRevival(Time now, Session& session) const {
     session.revival_delay = clock_.ToTick(now) - session.creation_tick;
+    session.deferred_end = 0;
   }
   void SetIdleState(Session& session, IdleState state);
   // Whether a kLagging takeover has yet to be applied to `session`.

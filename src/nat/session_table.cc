@@ -86,9 +86,8 @@ absl::StatusOr<Session*> SessionTable::RestoreSession(Time now, const Session& s
   const Tick max_tick = clock_.ToTick(now) + 1;
   session->last_packet_tick = std::min(saved.last_packet_tick, max_tick);
   session->creation_tick = std::min(saved.creation_tick, max_tick - 1);
-  if (saved.revival_delay <= max_tick - session->creation_tick) {  // Not a tick of release 0.7.0.
-    session->revival_delay = saved.revival_delay;
-  }
+  // A tick of release 0.7.0 has bits in `deferred_end`.
+  if (saved.is_end_logged || saved.deferred_end == 0) session->revival_delay = saved.revival_delay;
   session->takeover_tick = std::min(saved.takeover_tick, max_tick);
   session->last_packet_time = tunnel::LoadShared(saved.last_packet_time);
   session->idle_state = saved.idle_state;
@@ -101,6 +100,11 @@ absl::StatusOr<Session*> SessionTable::RestoreSession(Time now, const Session& s
   UpdateTimer(*session);
   PublishSession(*session);
   ReportFlowEvent(now, FlowEvent::Kind::kActive, *session);
+  if (session->is_end_logged && saved.deferred_end != 0) {
+    SetEndReason(*session, static_cast<EndReason>(saved.deferred_end - 1));
+    flow_reporter_.RestoreEnd(std::min(clock_.ToTime(session->last_packet_tick), now), *session,
+                              GetEndReason(*session));
+  }
   return session;
 }
 

@@ -34,8 +34,8 @@ flowlog::WallTime ReadTime(const json& reply, const char* key) {
 
 bool IsSameFlow(const json& binding, const json& reply) {
   return std::ranges::all_of(
-      std::array{"result", "tenant", "protocol", "inside_address", "inside_port"},
-      [&](const char* key) { return binding.at(key) == reply.at(key); });
+      std::array{"tenant", "protocol", "inside_address", "inside_port"},
+      [&](const char* key) { return reply.contains(key) && binding.at(key) == reply.at(key); });
 }
 
 // Whether `reply` describes the session of `binding`.
@@ -64,8 +64,10 @@ json FindEndTime(const json& binding, const NodeReplies& replies) {
   std::optional<flowlog::WallTime> committed_time;
   std::vector<flowlog::WallTime> uncertain_times;
   flowlog::WallTime active_time;
-  for (const auto& [shard, reply] : replies) {
-    if (!reply.ok() || !IsSameSession(binding, *reply)) continue;
+  for (const auto& [shard, result] : replies) {
+    if (!result.ok()) continue;
+    const json* const reply = result->contains("nearby_end") ? &result->at("nearby_end") : &*result;
+    if (!IsSameSession(binding, *reply)) continue;
     active_time = std::max(active_time, ReadTime(*reply, "active_time"));
     const flowlog::WallTime time = ReadTime(*reply, "end_time");
     if (time == flowlog::WallTime()) continue;

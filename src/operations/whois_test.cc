@@ -42,6 +42,13 @@ TEST(MergeRepliesTest, TakesTheEndFromTheReplicaThatSawIt) {
   ExpectEndTimeInEitherOrder(MakeReply({}, FormatTime("30.000")), MakeReply(end_time), end_time);
 }
 
+TEST(MergeRepliesTest, TakesTheEndFromALogThatHasRoundedTheStartUp) {
+  json end = MakeReply(FormatTime("20.000"));
+  end["start_time"] = FormatTime("00.080");
+  ExpectEndTimeInEitherOrder(MakeReply({}), {{"result", "not_covered"}, {"nearby_end", end}},
+                             FormatTime("20.000"));
+}
+
 TEST(MergeRepliesTest, PrefersTheSessionThatACurrentReplicaKnows) {
   json next_session = MakeReply(FormatTime("40.000"));
   next_session.update({{"start_time", FormatTime("25.000")}, {"is_confirmed", true}});

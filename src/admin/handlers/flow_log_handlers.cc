@@ -49,6 +49,7 @@ void AddFlowLogHandlers(Server& server, server::ShardServer& node, const DiskRea
                          node.GetFlowLog().FindAttribution(endpoint, period, timeout));
         json reply = attribution.binding ? DescribeBinding(*attribution.binding) : json::object();
         if (attribution.is_confirmed) reply["is_confirmed"] = true;
+        if (attribution.nearby_end) reply["nearby_end"] = DescribeBinding(*attribution.nearby_end);
         reply["result"] = GetName(attribution.verdict);
         return reply;
       }));
