@@ -10,6 +10,7 @@
 
 A rerun of the checker with overlapping kills then missed 21 of 5,900 sessions. An owner without a buddy had ended them, with kept ports, and was killed before their commit. Their pinned entries already said that the end was logged.
 An entry now also says that its record still waits (`Session::deferred_end`), and the next process logs it at its first commit, with a time that is exact to 100 ms.
+The first version logged it on becoming the owner. A process that had been deposed while it was dead then made one session appear twice.
 
 **Rejected.** Only reporting the gap. Every upgrade of the protocol would make the history incomplete until that time has left the retention, also in an idle cluster.
 A mapped file in the log's directory would make a worker wait for a stalled disk.

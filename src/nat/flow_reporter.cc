@@ -120,6 +120,12 @@ void FlowReporter::SettleRelease(const FlowEvent& next_event) {
 }
 
 void FlowReporter::HandleCommit(uint64_t position) {
+  // Becoming the owner commits no restored end, which alone has no stamp: a process that resumes
+  // may have been deposed already.
+  if (position == UINT64_MAX && !deferred_events_.empty()) {
+    const FlowEvent& first = deferred_events_.front().event;
+    if (first.kind == FlowEvent::Kind::kEnded && !first.HasStamp()) return ResetPositions();
+  }
   // In a loop of its own, the CPU overlaps the cache misses.
   for (const DeferredEvent& deferred : deferred_events_) {
     if (deferred.position > position) break;

@@ -207,8 +207,8 @@ TEST_F(FlowReporterTest, RestartLogsOnlyAnEndThatAwaitedItsCommit) {
     RecordingSink sink(0s);
     TestReplica next(kSettings, 32, now_, &sink);
     EXPECT_TRUE(next.Restore(now_, {.sessions = {session_}}).ok());
-    EXPECT_THAT(sink.kinds, ElementsAre(kActive));
     next.StartOwning(now_);
+    EXPECT_THAT(sink.kinds, ElementsAre(kActive));
     next.CommitLog(now_);
     return sink.events;
   };
