@@ -122,6 +122,7 @@ class TcpConnection {
       return true;
     }
     if (is_copy && IsRepeatedData(segment, in_order_end_)) return false;
+    if (is_copy && IsObsoleteSynAck(segment)) return false;
     const bool is_redundant_ack = IsRedundantAck(segment);
     // Originals follow their copies if a shard was only paused.
     const bool is_late_original = has_delivered_copy_ && IsRepeatedData(segment, vm_ack_);
@@ -477,6 +478,13 @@ class TcpConnection {
            !segment.HasFlag(packet::tcp::kRst) &&
            packet::IsInRange(segment.sequence_end, end - packet::kLargeGap, end) &&
            !packet::IsInRange(segment.ack, remote_ack_ + 1, remote_ack_ + packet::kLargeGap);
+  }
+
+  // Whether the inbound `segment` is a SYN-ACK that the VM has followed with data or a FIN. The VM
+  // would answer it with a later sequence number than that of the handshake's ACK. If that answer
+  // overtakes the ACK's copy, a server with SYN cookies resets the connection.
+  bool IsObsoleteSynAck(const TcpSegment& segment) const {
+    return has_vm_acked_ && !is_syn_pending_ && AnswersLastSyn(segment) && segment.ack != vm_end_;
   }
 
   // With no data outstanding it signals no loss. It is no keepalive, window probe or window update,
