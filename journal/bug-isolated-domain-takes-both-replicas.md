@@ -32,3 +32,5 @@ Such a learner no longer counts. The tester's script then passed four variants o
 
 The same tester showed the remaining case on real processes: a domain that loses the hosts and the other shards, but not the fabric, dropped the replies of 36% of all flows. An owner needs up to 0.8 s to notice a silent host, and has chosen its buddy by then. No fix was tried.
 `PartlyIsolatedDomainTest.SlicesLeaveADomainThatIsCutFromHostsAndShards` is expected to fail.
+
+That tester also measured the cost on a busy machine: after the loss of one of two domains, first packets waited 0.52 to 0.59 s instead of 0.10 to 0.17 s. None was refused, with 600,000 flows.
