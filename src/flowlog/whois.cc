@@ -75,7 +75,8 @@ absl::StatusOr<Evidence> CollectEvidence(const std::filesystem::path& directory,
     RETURN_IF_ERROR(AddEvidence(*segment, endpoint, period, lease, evidence));
     evidence.searched_start =
         std::min(evidence.searched_start, *number == 1 ? WallTime() : range.first);
-    const Duration search_duration = evidence.previous ? kLookAhead : kMaxRecordInterval;
+    const std::chrono::seconds search_duration =
+        evidence.previous ? kLookAhead : kMaxRecordInterval;
     if (!evidence.NeedsEarlierRecord() || range.first < period.first - search_duration) break;
   }
   return evidence;

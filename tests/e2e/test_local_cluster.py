@@ -90,7 +90,7 @@ def test_down_removes_one_cluster_and_leaves_the_other(start_cluster):
     assert "already running" in first.run("cluster", "up", check=False).stderr
     prefix = first.description["namespace_prefix"]
     assert list_processes(first) and list_namespaces(prefix)
-    guest = first.spawn_in("vm-1-0", "sh", "-c", "echo; sleep 600", stdout=subprocess.PIPE)
+    guest = first.spawn_in("vm-1-0", "sh", "-c", "echo; exec sleep 600", stdout=subprocess.PIPE)
     guest.stdout.readline()
     first.pause_node("shard-1")
 
