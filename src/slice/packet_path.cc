@@ -95,13 +95,15 @@ void PacketPath::ChangeSession(Time now, const TransitPacket& packet, nat::Sessi
   if (session.CanTranslate()) tracker_.AdoptIfOutdated(now, session);
 }
 
-void PacketPath::WaitForNumber(Time now, const TransitPacket& packet, nat::Session& session) {
+void PacketPath::WaitForNumber(Time now, TransitPacket& packet, nat::Session& session) {
   // A change that cannot be committed would stall the flow that the session has now.
   if (log_.HasBuddy()) {
     if (const auto number = PlanNumberChange(packet, session)) {
       logger_.RaiseConnectionNumber(now, session, *number);
     }
   }
+  // It then waits once more, or its flow would be established and still depend on the buddy.
+  packet.is_tag_deferred = !log_.HasBuddy() && !packet.has_passed_barrier;
   wait_limiter_.QueuePacket(now, {WaitCause::kNumberCommit}, packet, log_.AppendBarrier());
 }
 

@@ -44,7 +44,7 @@ class PacketPath {
   void HandleFragment(Time now, TransitPacket& packet);
   void ChangeSession(Time now, const TransitPacket& packet, nat::Session& session);
   void HandleHostAnswer(Time now, const TransitPacket& answer, nat::Session& session);
-  void WaitForNumber(Time now, const TransitPacket& packet, nat::Session& session);
+  void WaitForNumber(Time now, TransitPacket& packet, nat::Session& session);
   // `session` is that for which `verdict` was given.
   void ExecuteVerdict(Time now, PacketVerdict verdict, TransitPacket& packet,
                       nat::Session* session);

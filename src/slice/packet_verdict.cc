@@ -89,7 +89,8 @@ SessionChange PlanSessionChange(const TransitPacket& packet, const nat::Session*
 std::optional<tunnel::ConnectionNumber> PlanNumberChange(const TransitPacket& packet,
                                                          const nat::Session& session) {
   // Packets with two tags would otherwise replace each other's without end.
-  if (packet.has_passed_barrier && packet.header.marks.flow_tag != tunnel::kUnknownFlowTag) {
+  if (packet.has_passed_barrier && !packet.is_tag_deferred &&
+      packet.header.marks.flow_tag != tunnel::kUnknownFlowTag) {
     return std::nullopt;
   }
   tunnel::PacketMarks marks = packet.header.marks;

@@ -34,6 +34,7 @@ struct TransitPacket {
   nat::Direction direction = nat::Direction::kOutbound;
   nat::SessionId likely_session = 0;  // The session for which it has last waited, or 0.
   bool has_passed_barrier = false;    // After its arrival, so this replica is not deposed.
+  bool is_tag_deferred = false;       // Its session could not log its tag before that barrier.
 
   bool IsOutbound() const { return direction == nat::Direction::kOutbound; }
   bool IsRelayed() const { return header.hop_count > 0; }
