@@ -234,12 +234,15 @@ bool Admission::RetryFrontPacket(Time now, TenantId tenant) {
   }
   // In a queue that lasts as long as its packets, only the newest have time left for a commit.
   const bool is_front_near_timeout =
-      front->packet.header.history.IsExpired(now, context_.settings.first_packet_timeout * 7 / 8);
+      front->packet.header.history.IsExpired(now, context_.GetMaxFirstPacketAge() * 7 / 8);
   const QueueEnd end = !obstacle && is_front_near_timeout ? QueueEnd::kBack : QueueEnd::kFront;
   if (end == QueueEnd::kFront && !TakePacedTurn(now, *front)) return false;
   is_retrying_ = true;
-  queues_.PopPacket(
-      front->key, [&](TransitPacket& packet) { processor_.ProcessPacket(now, packet); }, end);
+  const auto retry_packet = [&](TransitPacket& packet) {
+    if (emitter_.IsLateFirstPacket(now, packet)) return RefuseExpiredPacket(now, packet);
+    processor_.ProcessPacket(now, packet);
+  };
+  queues_.PopPacket(front->key, retry_packet, end);
   is_retrying_ = false;
   quotas_.RecordWaitingCountChange(tenant);
   return true;

@@ -6,6 +6,9 @@
 namespace shardnat::slice {
 namespace {
 
+// For a packet's way from the slice to the uplink.
+constexpr Duration kMaxOutputAllowance = 20ms;
+
 fastpath::DatagramOrigin GetOrigin(const TransitPacket& packet) {
   return {fastpath::ToNanoseconds(std::max(packet.header.history.first_arrival_time, Time())),
           packet.header.marks.is_answered};
@@ -79,6 +82,12 @@ bool Emitter::IsFirstPacket(const TransitPacket& packet) const {
   const nat::Session* session = table_.sessions().FindByFlow(packet.GetFlow());
   return session == nullptr || session->vm != packet.header.vm ||
          GetStart(*session).commit_time_ns >= GetOrigin(packet).origin_time_ns;
+}
+
+bool Emitter::IsLateFirstPacket(Time now, const TransitPacket& packet) const {
+  const Duration max_age = context_.GetMaxFirstPacketAge();
+  const Duration output_allowance = std::min(kMaxOutputAllowance, max_age / 5);
+  return packet.header.history.IsExpired(now, max_age - output_allowance) && IsFirstPacket(packet);
 }
 
 void Emitter::AbandonPacket(const TransitPacket& packet, Refusal refusal, Drop drop) {

@@ -27,6 +27,9 @@ class Emitter final : public nat::VmProber {
   // answered flow or of a session that is older than itself. No copy of such a packet is
   // translated.
   bool IsFirstPacket(const TransitPacket& packet) const;
+  // Whether IsFirstPacket(), and `packet` could expire on its way out, where nothing would count it
+  // as refused.
+  bool IsLateFirstPacket(Time now, const TransitPacket& packet) const;
   // Counts `packet` as `refusal` if IsFirstPacket(), and otherwise as `drop`.
   void AbandonPacket(const TransitPacket& packet, Refusal refusal, Drop drop);
 

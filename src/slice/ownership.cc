@@ -10,8 +10,6 @@
 namespace shardnat::slice {
 namespace {
 
-// For a packet's way from the slice to the uplink.
-constexpr Duration kOutputAllowance = 20ms;
 // Each shard configures its own port range.
 constexpr uint64_t kMaxPortsPerAddress = 65'535;
 
@@ -188,11 +186,7 @@ void Ownership::HandleCommit(Time now, replication::LogIndex commit_index) {
 }
 
 bool Ownership::TryRefuseLatePacket(Time now, const TransitPacket& packet) {
-  // If it expired on its way out, nothing would count it as refused.
-  const Duration max_age = context_.settings.first_packet_timeout - kOutputAllowance;
-  if (!packet.header.history.IsExpired(now, max_age) || !emitter_.IsFirstPacket(packet)) {
-    return false;
-  }
+  if (!emitter_.IsLateFirstPacket(now, packet)) return false;
   context_.CountRefusal(packet.GetFlow(), Refusal::kBuddyUnreachable);
   return true;
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "base/counters.h"
 #include "nat/translator.h"
 #include "packet/reassembler.h"
@@ -23,6 +25,10 @@ struct AddressRecords {
 // What the parts of one slice share. It is local to the process and outlives every ownership.
 struct SliceContext {
   bool IsDedicated() const { return kind == store::SliceKind::kDedicatedGroup; }
+  // An older first packet would be dropped on its way out, or its sender is about to repeat it.
+  Duration GetMaxFirstPacketAge() const {
+    return std::min(settings.first_packet_timeout, output.GetMaxPacketAge());
+  }
   void CountRefusal(const packet::FlowKey& flow, Refusal reason) {
     refusals.RecordRefusal(flow, reason);
     output.ReportRefusal(flow);

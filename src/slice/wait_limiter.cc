@@ -25,22 +25,28 @@ void WaitLimiter::DiscardExpiredPackets(Time now) {
 void WaitLimiter::DiscardPacketsUpTo(Time now, Time last_start_time) {
   while (const WaitingPacket* oldest = queues_.GetOldest()) {
     if (oldest->start_time > last_start_time) break;
-    const QueueKey key = oldest->key;
-    queues_.PopOldestPacket([&](TransitPacket& packet) {
-      if (key.cause == WaitCause::kAdmission) {
-        admission_.RefuseExpiredPacket(now, packet);
-      } else {
-        emitter_.AbandonPacket(packet, GetRefusalReason(key.cause), Drop::kWaitTimeout);
-      }
-      admission_.quotas().RecordWaitingCountChange(packet.header.tenant);
-    });
+    const WaitCause cause = oldest->key.cause;
+    queues_.PopOldestPacket([&](TransitPacket& packet) { DiscardPacket(now, cause, packet); });
   }
+}
+
+void WaitLimiter::DiscardPacket(Time now, WaitCause cause, const TransitPacket& packet) {
+  if (cause == WaitCause::kAdmission) {
+    admission_.RefuseExpiredPacket(now, packet);
+  } else {
+    emitter_.AbandonPacket(packet, GetRefusalReason(cause), Drop::kWaitTimeout);
+  }
+  admission_.quotas().RecordWaitingCountChange(packet.header.tenant);
 }
 
 void WaitLimiter::ReturnAllPackets(Time now) {
   DiscardPacketsUpTo(now, now - context_.settings.first_packet_timeout);
-  while (queues_.GetOldest() != nullptr) {
-    queues_.PopOldestPacket([&](TransitPacket& packet) { emitter_.ReturnPacket(packet); });
+  while (const WaitingPacket* oldest = queues_.GetOldest()) {
+    const WaitCause cause = oldest->key.cause;
+    queues_.PopOldestPacket([&](TransitPacket& packet) {
+      if (emitter_.IsLateFirstPacket(now, packet)) return DiscardPacket(now, cause, packet);
+      emitter_.ReturnPacket(packet);
+    });
   }
 }
 

@@ -22,6 +22,7 @@ class WaitLimiter {
 
  private:
   void DiscardPacketsUpTo(Time now, Time last_start_time);
+  void DiscardPacket(Time now, WaitCause cause, const TransitPacket& packet);
 
   SliceContext& context_;
   WaitQueues& queues_;
