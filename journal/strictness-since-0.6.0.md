@@ -32,7 +32,7 @@ The product passes each of these.
 
 | Check | What can pass |
 |---|---|
-| Seeds with tables of 16 sessions, a tenth of all | Every first packet is excused, and the cap is not checked at the end. Excusing only refused flows failed 11 of about 540 seeds. In the two that I traced, a packet had waited behind its tenant's other flows and was lost, although another packet of its flow was admitted |
+| Seeds with tables of 16 sessions, a tenth of all | A cap above 4 is not checked at the end. They used to [excuse every first packet](bug-late-first-packets-are-not-counted.md) |
 | Stranded packets in most workloads | They are reported without a bound, for 100 ms on either side of a fault. A flow that was never admitted qualifies on any shard, so `port-exhaustion.toml` reports 3,895 for one crash |
 | Failed connects | They are [excused](connects-that-fail-beside-an-isolated-shard.md) in the first 600 ms of a cut for a tenant that is short of ports, and throughout a fault of the shard on which it is short. They have no metric of their own |
 | A bare ACK in `shardnat load` | Its endpoints are checked, but not its time. At a VM it is counted nowhere |
@@ -40,7 +40,6 @@ The product passes each of these.
 | Sessions of a host that has lost its table | The seeds excuse them, and the audit's crashed host keeps its table. `OpenCloseIssuesTest` has the expected failure |
 | An abort during a move | The churn test excuses its session while the server has a socket. The manual lists this limit, and no test is expected to fail for it |
 | A closed connection during an outage of its host | Its session now ends after the outage, because only the host reports a close |
-| The host's TCP rule | The shard's tracker had a fuzzer. Its successor has seeded property tests only |
 | Scenarios with `MakeShortLeaseOptions` | They keep a lease of 10 s, whatever the default is |
 | The overload test | Its expected failure is not strict, so lost packets of admitted flows, moved slices and a low rate fail nothing. It ignores an invalid run, and the flows that such a run moves to `generator_stalled_flow_count` |
 | A reused tuple in `RegressionTest` | Its second connection no longer passes a deposed owner that is all its host reaches. It stalls until the partition ends, as any flow of the new owner does, and now leaves a draining shard |

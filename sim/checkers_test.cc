@@ -183,6 +183,19 @@ TEST_F(CheckersTest, LostFirstPacket) {
   ExpectViolation("P6: first packet");
 }
 
+TEST_F(CheckersTest, LimitExcusesOneFirstPacketForEachRefusalOfItsFlow) {
+  deliveries_.ExpectLimit(/*max_wait=*/1s);
+  const Flow& flow = traffic_.OpenFlow({kFirstVm});
+  traffic_.SendPacket(flow, Side::kVm);
+  world_.RunFor(1s);
+  deliveries_.CheckDeliveries();
+  world_.RunFor(2s);
+  deliveries_.CheckDeliveries(std::array{flow.key, flow.key});
+  EXPECT_THAT(world_.violations(), IsEmpty());
+  deliveries_.CheckDeliveries(std::array{flow.key, packet::FlowKey{}});
+  ExpectViolation("P6: first packet");
+}
+
 TEST_F(CheckersTest, LostRepetitionOfAnAnsweredSyn) {
   const Flow& flow = traffic_.OpenFlow({kFirstVm});
   DeliverToServer(kPublic);

@@ -45,7 +45,9 @@ void DeliveryChecker::CheckRefusalsPerFlow(std::span<const packet::FlowKey> refu
   }
 }
 
-void DeliveryChecker::CheckDeliveries() {
+void DeliveryChecker::CheckDeliveries(std::span<const packet::FlowKey> refused_flows) {
+  absl::flat_hash_map<packet::FlowKey, int> unused_refusals;
+  for (const packet::FlowKey& flow : refused_flows) ++unused_refusals[flow];
   uint64_t& checked_count = world_.counters()["required_deliveries"];
   uint64_t& late_count = world_.counters()["packets_delayed_at_failures"];
   for (const SentPacket& packet : traffic_.packets()) {
@@ -53,10 +55,18 @@ void DeliveryChecker::CheckDeliveries() {
     if (deadline > world_.now()) return;
     const bool has_session = deadline < packet.flow_end_time;
     if (!has_session && !packet.can_open_session) continue;
-    if (packet.flow->is_lost || packet.IsLostAtFailure() || IsExcused(packet, !has_session))
+    const Limit* limit = has_session ? nullptr : FindLimit(packet.flow->key.tenant);
+    if (packet.flow->is_lost || packet.IsLostAtFailure() ||
+        IsExcused(packet, !has_session, limit != nullptr ? limit->max_wait : 0s)) {
       continue;
+    }
     ++checked_count;
     if (packet.delivery_time <= deadline) continue;
+    if (limit != nullptr) {
+      // A refusal is counted at the end of the wait, which the packet's way to its slice precedes.
+      if (std::min(packet.delivery_time, world_.now()) <= deadline + limit->max_wait) continue;
+      if (packet.delivery_time == kNever && --unused_refusals[packet.flow->key] >= 0) continue;
+    }
     // A stranded original arrives late if its paused node resumes, and otherwise never.
     if (packet.needs_retry) {
       ++late_count;
@@ -70,12 +80,19 @@ void DeliveryChecker::CheckDeliveries() {
   }
 }
 
-bool DeliveryChecker::IsExcused(const SentPacket& packet, bool is_first_packet) const {
+const DeliveryChecker::Limit* DeliveryChecker::FindLimit(TenantId tenant) const {
+  const auto found = std::ranges::find_if(
+      limits_, [&](const Limit& limit) { return limit.tenant.value_or(tenant) == tenant; });
+  return found == limits_.end() ? nullptr : &*found;
+}
+
+bool DeliveryChecker::IsExcused(const SentPacket& packet, bool is_first_packet,
+                                Duration max_wait) const {
   const TenantId tenant = packet.flow->key.tenant;
   return std::any_of(excuses_.begin(), excuses_.end(), [&](const Excuse& excuse) {
     return (is_first_packet || excuse.scope == Scope::kAllPackets) &&
            excuse.tenant.value_or(tenant) == tenant && packet.send_time <= excuse.end &&
-           packet.send_time >= excuse.start;
+           packet.send_time + max_wait >= excuse.start;
   });
 }
 

@@ -31,23 +31,36 @@ class DeliveryChecker {
       : world_(world), traffic_(traffic), max_delay_(max_delay) {}
 
   void AddExcuse(const Excuse& excuse) { excuses_.push_back(excuse); }
+  // A limit may delay the first packets of `tenant`, or of every tenant, for up to `max_wait`. It
+  // may cost one only if a shard counts its refusal.
+  void ExpectLimit(Duration max_wait, std::optional<TenantId> tenant = {}) {
+    limits_.push_back({max_wait, tenant});
+  }
   // The shards may count one more refusal of `flow` than it loses packets.
   void ExcuseRefusal(const packet::FlowKey& flow) { excused_refusals_.push_back(flow); }
 
-  // Checks the packets that were sent at least `max_delay` ago.
-  void CheckDeliveries();
+  // Checks the packets whose deadline has passed. `refused_flows` has an element for each refusal.
+  void CheckDeliveries(std::span<const packet::FlowKey> refused_flows = {});
   // Checks that the shards' `counters` have no more refusals than first packets were lost (P4).
   void CheckRefusalCount(const CounterMap& counters);
   // The same for each flow key, so that the losses of other flows cannot hide an excess.
   void CheckRefusalsPerFlow(std::span<const packet::FlowKey> refused_flows);
 
  private:
-  bool IsExcused(const SentPacket& packet, bool is_first_packet) const;
+  struct Limit {
+    Duration max_wait;
+    std::optional<TenantId> tenant;
+  };
+
+  // An excuse also covers a packet that may still wait at its start.
+  bool IsExcused(const SentPacket& packet, bool is_first_packet, Duration max_wait) const;
+  const Limit* FindLimit(TenantId tenant) const;
 
   World& world_;
   const Traffic& traffic_;
   Duration max_delay_;
   std::vector<Excuse> excuses_;
+  std::vector<Limit> limits_;
   std::vector<packet::FlowKey> excused_refusals_;
 };
 

@@ -61,7 +61,7 @@ class SeedRun {
     if (policy_operator_) policy_operator_->RemoveRule();
     if (IsPassing()) AuditFlows(Side::kVm);
     if (plan_.has_single_faults) {
-      deliveries_.CheckDeliveries();
+      deliveries_.CheckDeliveries(simulation_.cluster().refused_flows());
       operator_.CheckDrainsTookNoFlows(kMapPropagationDelay, last_outage_end_);
     }
     if (IsPassing()) ExpectDeadSessionsToEnd(simulation_, kMaxDeadSessionLifetime);
@@ -88,11 +88,9 @@ class SeedRun {
   }
 
   void ExcuseExpectedRefusals() {
-    if (plan_.has_scarce_ports || plan_.has_small_tables)
-      deliveries_.AddExcuse({Scope::kFirstPackets});
-    if (plan_.session_cap) {
-      deliveries_.AddExcuse({.scope = Scope::kFirstPackets, .tenant = kCappedTenant});
-    }
+    const Duration max_wait = plan_.options.shard.slice.first_packet_timeout;
+    if (plan_.has_scarce_ports || plan_.has_small_tables) deliveries_.ExpectLimit(max_wait);
+    if (plan_.session_cap) deliveries_.ExpectLimit(max_wait, kCappedTenant);
   }
 
   void ScheduleInvariantChecks() {
@@ -135,9 +133,10 @@ class SeedRun {
 
   void StartOverlappingFault() {
     if (const std::optional<Fault> fault = injector_.InjectFault()) {
-      const Duration duration = DrawFaultDuration();
-      simulation_.ScheduleAfter(duration, fault->undo);
-      last_undo_time_ = std::max(last_undo_time_, simulation_.now() + duration);
+      // After HealCluster(), the end of a restart would be another restart.
+      simulation_.ScheduleAfter(DrawFaultDuration(), [this, undo = fault->undo] {
+        if (!undo_actions_.empty()) undo();
+      });
       undo_actions_.push_back(fault->undo);
     }
     if (plan_.has_slow_snapshots && DrawBool(random_, 0.5)) return RunUntilPartialBuddy();
@@ -271,8 +270,10 @@ class SeedRun {
     }
     if (plan_.has_small_tables) {
       const size_t count = plan_.options.fast_path_session_capacity / 4;
-      return ExpectProgress(ConnectFlows(ToNumber(kUnlimitedTenant), count, count) == count,
-                            "new flows to succeed in empty tables (P6)");
+      ExpectProgress(ConnectFlows(ToNumber(kUnlimitedTenant), count, count) == count,
+                     "new flows to succeed in empty tables (P6)");
+      if (operator_.session_cap() <= count) CheckSessionCap();
+      return;
     }
     // With scarce ports, the flows towards one server exceed the ports of their home.
     const size_t slice_port_count =
@@ -281,6 +282,10 @@ class SeedRun {
     ExpectProgress(ConnectFlows(ToNumber(kUnlimitedTenant), flow_count,
                                 plan_.has_scarce_ports ? 1 : kServerCount) == flow_count,
                    "every new flow to succeed (P6)");
+    CheckSessionCap();
+  }
+
+  void CheckSessionCap() {
     const std::optional<uint64_t> cap = operator_.session_cap();
     if (!cap || !plan_.expires_all_sessions || plan_.has_scarce_ports) return;
     simulation_.safety_checker().ExpectSessionCap(kCappedTenant, *cap);
@@ -289,11 +294,6 @@ class SeedRun {
   }
 
   void InjectLastingFaults() {
-    // The scheduled end of an earlier fault would also end a lasting one.
-    if (last_undo_time_ > simulation_.now()) {
-      simulation_.RunFor(last_undo_time_ - simulation_.now());
-      HealCluster();
-    }
     const uint64_t choice = random_.DrawBelow(4);
     if (choice == 0) CheckFailureAfterStoreCut(simulation_, operator_);
     if (choice == 1) CheckOwnersSettleUnderCutLinks(simulation_);
@@ -347,7 +347,6 @@ class SeedRun {
   FaultInjector injector_;
   Workload workload_;
   Time last_outage_end_;
-  Time last_undo_time_;
   std::vector<std::function<void()>> undo_actions_;
 };
 
