@@ -200,6 +200,9 @@ size_t CountSessionsAfterLateSyn(Duration delay, bool has_crash, bool has_earlie
   sim.RunFor(100ms);
   sim.network().RemoveRule(rule);
   sim.RunFor(10ms);
+  if (delay > options.shard.link.max_packet_age) {
+    EXPECT_EQ(sim.traffic().flows().back().undelivered_count, 1);
+  }
   sim.network().RemoveRule(messages);
   sim.RunFor(2 * nat::IdleTimeouts().tcp_opening);
   return CountAllSessions(sim) - (has_earlier_session ? 1 : 0);

@@ -2,6 +2,7 @@
 // comment names the model's mutation.
 
 #include "sim/scenarios/ownership_scenario.h"
+#include "store/slice_record.h"
 
 namespace shardnat::sim {
 namespace {
@@ -183,12 +184,15 @@ TEST(OwnershipTest, LearnerBecomesBuddyOnlyWithTheCommittedLog) {
 // read_resolves_cas
 TEST(OwnershipTest, ProposalThatTimedOutCannotApplyAfterItsLearnerIsDropped) {
   OwnershipScenario sim({.shard_count = 3});
-  int write_count = 0;
-  const auto is_first_write = [&](const Message& request) {
-    return !request.transaction->writes.empty() && ++write_count == 1;
+  const auto unchanged = store::EncodeRecord(sim.GetSlice(kSlice));  // As a probe writes it.
+  int change_count = 0;
+  const auto is_first_change = [&](const Message& request) {
+    const auto& writes = request.transaction->writes;
+    return !writes.empty() && writes.front().key == unchanged.key &&
+           writes.front().value != unchanged.value && ++change_count == 1;
   };
   const auto proposal = sim.network().HoldMessages(
-      {.from = {kShardA}, .channel = Channel::kStoreRequest, .filter = is_first_write});
+      {.from = {kShardA}, .channel = Channel::kStoreRequest, .filter = is_first_change});
   sim.network().DropMessages({.from = {kShardA}, .filter = [](const Message& message) {
                                 return ContainsFrame(message.datagram, FrameType::kStoreRelay);
                               }});

@@ -213,8 +213,8 @@ TEST(RefusedCopyTest, NewOwnerDropsTheCopyOfAPacketWhoseSessionWasPendingInItsSn
   sim.network().DropMessages({.from = {kShardD}, .to = {kShardA}, .filter = is_replaced});
   ASSERT_TRUE(sim.WaitForRole(kShardD, replication::Role::kBuddy, 500ms));
   sim.CutLinks({kShardA}, {kAllShards, kStore});
-  const auto store_cut = sim.CutLinks({kShardD}, {kStore});
-  sim.RunFor(100ms);
+  const auto store_cut = sim.IsolateFromStore({kShardD});
+  sim.RunFor(1100ms);  // The snapshot is older than fastpath::GetCopyCommitMarginNs().
   sim.traffic().SendPacket(flow, Side::kVm);
   sim.RunFor(10ms);
   sim.CutLinks({kShardA}, {kAllRouters});

@@ -73,6 +73,7 @@ TEST_F(CloseNoticesTest, BatchIsAckedInOneMessageAfterItsCommit) {
   }
   SendNotices(owner_, notices);
   owner_.slice.HandleCommit(owner_.now, owner_.log.commit_index);
+  owner_.RunFor(10ms);
   EXPECT_THAT(owner_.close_acks, IsEmpty());
   owner_.CommitLog(&buddy_);
   EXPECT_THAT(owner_.close_acks, ElementsAre(notices));

@@ -172,6 +172,23 @@ TEST_F(LinkSetTest, DatagramsOfAnEarlierIncarnationDoNotDisplaceTheCurrentOne) {
   EXPECT_EQ(GetShardLinkStatus().state, LinkState::kUp);
 }
 
+// The shard's clock was set back, so only the nonces tell which run is the current one.
+TEST_F(LinkSetTest, DatagramsOfAnEarlierRunWithAHigherIncarnationDoNotDisplaceTheCurrentOne) {
+  StartCapture();
+  StartShard(3);
+  network_.RunFor(10ms);
+  network_.SetFilter(nullptr);
+  StartShard(2);
+  network_.RunFor(3s);
+  ASSERT_EQ(GetLinkToShard().GetPeerIncarnation(), 2);
+  router_->down_count = 0;
+
+  for (const Transmission& sent : captured_) network_.InjectDatagram(sent);
+  network_.RunFor(10ms);
+  EXPECT_EQ(GetLinkToShard().GetPeerIncarnation(), 2);
+  EXPECT_EQ(router_->down_count, 0);
+}
+
 TEST_F(LinkSetTest, RejectsReflectedDatagram) {
   SendText(GetLinkToShard(), "reflected");
   network_.SetFilter([](Transmission& sent) {
