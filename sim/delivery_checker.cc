@@ -55,6 +55,8 @@ void DeliveryChecker::CheckDeliveries(std::span<const packet::FlowKey> refused_f
     if (deadline > world_.now()) return;
     const bool has_session = deadline < packet.flow_end_time;
     if (!has_session && !packet.can_open_session) continue;
+    // A router replays only the RST. See fabric/handshake_copies.h.
+    if (packet.is_handshake_ack && packet.flow->has_stranded_reset) continue;
     const Limit* limit = has_session ? nullptr : FindLimit(packet.flow->key.tenant);
     if (packet.flow->is_lost || packet.IsLostAtFailure() ||
         IsExcused(packet, !has_session, limit != nullptr ? limit->max_wait : 0s)) {

@@ -42,7 +42,8 @@ struct Flow {
   Time expiry_time;
   // When an endpoint sent a RST or received the second FIN, or both replicas were lost.
   Time close_time = kNever;
-  bool is_lost = false;  // Both replicas of its session were lost.
+  bool is_lost = false;             // Both replicas of its session were lost.
+  bool has_stranded_reset = false;  // A failure has stranded the original of the VM's RST.
 
   // Not for TCP or DNS: the VM has received a reply.
   bool is_answered = false;
@@ -67,8 +68,10 @@ struct SentPacket {
   uint16_t payload_size = 0;
   // Whether the packet may create a session: a SYN, or a datagram from the VM.
   bool can_open_session = false;
-  bool is_first_data = false;  // From the VM, with the first payload or FIN of a TCP connection.
-  bool is_answered = false;    // Its flow was answered, and had never expired.
+  bool is_first_data = false;     // From the VM, with the first payload or FIN of a TCP connection.
+  bool is_handshake_ack = false;  // From the VM, empty, and before its first data.
+  bool is_reset = false;
+  bool is_answered = false;  // Its flow was answered, and had never expired.
   Time send_time;
   Time flow_end_time;  // Flow::GetEndTime() just before the packet was sent.
   Time delivery_time = kNever;

@@ -83,6 +83,7 @@ void Traffic::RecordStrandedPacket(PacketId id, Time replica_start_time) {
       Duration(fastpath::GetCopyCommitMarginNs(max_packet_age_.count())) * 102 / 100 + 30ms;
   SentPacket& packet = packets_[id];
   const Flow& flow = *packet.flow;
+  flows_[flow.index].has_stranded_reset |= packet.is_reset && packet.sender == Side::kVm;
   const bool is_replica_new = replica_start_time <= packet.send_time &&
                               packet.send_time - session_start_duration < replica_start_time;
   const bool is_session_new = flow.key.protocol == Protocol::kTcp ||
@@ -154,6 +155,9 @@ void Traffic::TransmitPacket(const Flow& flow, Side side, packet::PacketSpec spe
   const bool is_first_data = !is_opening && side == Side::kVm &&
                              (payload_size > 0 || (spec.tcp_flags & tcp::kFin) != 0) &&
                              spec.sequence - GetTcpEndpoint(flow, side).initial_sequence <= 4;
+  const bool is_handshake_ack = !is_opening && side == Side::kVm && payload_size == 0 &&
+                                spec.tcp_flags == tcp::kAck &&
+                                spec.sequence == GetTcpEndpoint(flow, side).initial_sequence + 1;
   flows_[flow.index].has_expired |= flow.public_endpoint && !flow.IsLive(world_.now());
   packets_.push_back({.id = id,
                       .flow = &flow,
@@ -162,6 +166,8 @@ void Traffic::TransmitPacket(const Flow& flow, Side side, packet::PacketSpec spe
                       .payload_size = static_cast<uint16_t>(spec.payload.size()),
                       .can_open_session = side == Side::kVm && is_opening,
                       .is_first_data = is_first_data,
+                      .is_handshake_ack = is_handshake_ack,
+                      .is_reset = (spec.tcp_flags & tcp::kRst) != 0,
                       .is_answered = flow.is_answered && !flow.has_expired,
                       .send_time = world_.now(),
                       .flow_end_time = flow.GetEndTime()});
