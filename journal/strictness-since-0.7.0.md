@@ -72,3 +72,53 @@ A second model reviewer, which had written none of it, read the later changes to
 | Two tests of long snapshots limit the window, or use the acks of 0.7.0 | As strict. They keep the case that they were written for |
 | `large-shard.toml`, and three former expected failures | Stricter |
 | Other mutations | They follow changed code |
+
+## From 39d36b9a on
+
+A third model reviewer, which had written none of it, read the changes to existing tests, checkers, scripts and promises up to 3f1a268c. It ran only the overload tests, and read few of the new ones.
+
+| Restored | What it had lost | Now |
+|---|---|---|
+| `test_three_times_the_capacity...` | Its split had added failed connects to the bounds that may fail | No connect may fail. Five runs of five passed, and five more met every bound of the workload |
+| `test_starved_workers...` | Any failed bound was the expected failure | A double binding, a misdelivery, a corrupted packet or a port's early reuse fails the test |
+| The schedule | That test ran beside others, although its shards create arrays of 102 MiB | It runs alone |
+| The README | It omitted what stays open of a late map after a restore, of a cut failure domain, and of a move from a stopped agent | It lists them. The first has no test |
+
+| Weaker | Verdict |
+|---|---|
+| The overload test | CI measures no capacity, so it checks neither the factor of three, nor an admitted rate, nor the end of the refusals. Those could not fail it before either. Moved slices and lost packets at 4% of a CPU still fail nothing |
+| Its expected failure | At 1.5% of a CPU the shards admit almost nothing. It shows the issue in every run, but would probably outlast a fix of the case at 4% |
+| Leftover sessions in `shardnat load` | Sound, because the manual keeps them for the lease. But the checker trusts the gateway's count of retained ports, any fault of a shard without an end qualifies, and no load test sees a lease expire any more |
+| The audit's bound on a charge, 10 s instead of 2 s | It follows the manual for the default lease. CI runs each lease on only one fabric |
+| Small tables for the tests' hosts | No assertion changed, but this is no fix: a starting node still blocks a CPU. Few tests now start a host with the default table |
+| Two more tests run alone | Their timing changed after a failure, and their checks did not. With the small tables they might not need it |
+| `test_added_addresses_and_a_stopped_drained_shard` waits before it opens flows | Sound: it had assumed [what the design does not give](bug-drain-waits-for-early-dedicated-flows.md) |
+| The seeds excuse a handshake's ACK before a stranded RST | Sound, because its copy opens a second connection. Slightly wide: the ACK itself need not have been stranded |
+| A limited tenant's excuse begins 900 ms earlier | Sound, and far narrower than the former excuse of every first packet |
+| Admission during a snapshot is off, and an expected failure again | Sound: P0 and P1 have the assumption of 0.7.0 again. The run that broke 575,483 flows is attributed to that setting without a trace |
+| The known issues of `deleted_count` and of `events` are gone | The answers now say that they may be incomplete. They are no more complete than before |
+
+| As strict, or stricter | Why |
+|---|---|
+| Six scenarios call `MakeSessionDormant()` | A partition alone no longer makes a session dormant. They assert the same afterwards, and a new scenario has the partition |
+| The expected failures of dormant sessions | Their successors have the cases that remain. The end-to-end one has no control |
+| `ShardWithoutRoomDoesNotBecomeTheBuddy`, `SessionStoreTest` | They follow the doubled index |
+| `OneSendersFlood...`, and the reopening in `SeedTest` | Each had required a bug |
+| Former expected failures | Each keeps its case and requires the right answer |
+| The seeds repeat no restart after the healing | That was an error of the harness |
+| Tests that notice their mutations again | Stricter. Three mutations name another test without a traced reason |
+
+### The checks that were weaker than the promises in 0.7.0
+
+| Check | State |
+|---|---|
+| The overload test | Partly restored. No expected failure is loose any more, but the calibrated test passed two of six runs, is outside CI, and keeps the easier limiter |
+| The load's excuses | Partly. That of failed connects is narrow. Only 8 of 35 workloads bound stranded packets |
+| The seeds' excuse of first packets | Restored. With tables of 16 sessions, a cap above 4 is not checked at the end |
+| The default lease and buddies | Restored |
+| Tests that outlast the lease | Restored |
+| `whois` before a shard's removal | Restored |
+| A restore of etcd with pinned tables | Restored |
+| Waived bounds, and tests that passed without their rule | Partly. An invalid run still waives owner changes and duplicates |
+| Mutations and the host's close rule | Partly. The fuzzer exists, but [two mutations are not caught and ten have not run](bug-mutations-that-were-not-caught.md). The two scenarios that depend on their seed or rate were not examined |
+| Valid runs of the workloads | Partly. Two workloads have three valid runs each with the defaults, and the other figures are of earlier builds |
