@@ -97,6 +97,7 @@ A third model reviewer, which had written none of it, read the changes to existi
 | A limited tenant's excuse begins 900 ms earlier | Sound, and far narrower than the former excuse of every first packet |
 | Admission during a snapshot is off, and an expected failure again | Sound: P0 and P1 have the assumption of 0.7.0 again. The run that broke 575,483 flows is attributed to that setting without a trace |
 | The known issues of `deleted_count` and of `events` are gone | The answers now say that they may be incomplete. They are no more complete than before |
+| The guest of `test_down_removes_one_cluster...` has one process | Probably sound: a shell whose child is killed first exits with 137 instead of a signal. The test no longer has a child to kill |
 
 | As strict, or stricter | Why |
 |---|---|
