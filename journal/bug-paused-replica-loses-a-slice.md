@@ -33,8 +33,8 @@ Shard-3 then lost its machine before the snapshot's end, and the slice was reset
 
 It also ends a fault of the rolling upgrade: a router of 0.7.0 prefers a partial buddy to a stopped owner.
 
-**What it costs.** First packets wait for the snapshot again. In [three runs each](cost-of-the-fixes-0.8.0.md#failover-with-the-default-settings), 2M sessions on one worker refused 152,000 to 250,000 packets instead of none, and first packets waited up to 890 ms instead of 271 to 474.
-At peak the longest wait was 313 to 330 ms instead of 160, and nothing was refused. Those are the figures of 0.7.0.
+**What it costs.** First packets wait for the snapshot again. In [three or four runs each](cost-of-the-fixes-0.8.0.md#failover-with-the-default-settings), 2M sessions on one worker refused 152,000 to 250,000 packets instead of none, and first packets waited up to 890 ms instead of 271 to 474.
+At peak the longest wait was 313 to 382 ms instead of 142 to 158, and nothing was refused. Release 0.7.0 waited 322 to 354 ms at peak, and 885 ms with 2M sessions.
 `OpenFaultIssuesTest.FlowIsAdmittedDuringASlowSnapshot` is an expected failure again.
 
 ## A slow snapshot that the partial buddy hid

@@ -17,7 +17,7 @@ The bound on stranded packets is unchanged, and covers the repeated SYNs too.
 **Result.** The same copy, with a `failover.hold_down` of 1 s so that the slices return between the faults, lost 0 packets in 12 losses and stranded 430, in one valid run.
 With four each of crashed processes, pauses and failed outputs it lost 53. All were repeated SYNs, 110 to 310 ms into a failure of a shard's output.
 
-**At the full peak**, [three valid runs](cost-of-the-fixes-0.8.0.md#failover-with-the-default-settings) lost 0 packets in 60 losses. Two of 0.7.0 beside them lost 10 and 7 by its checker.
+**At the full peak**, [four valid runs](cost-of-the-fixes-0.8.0.md#failover-with-the-default-settings) lost 0 packets in 80 losses. Two of 0.7.0 on the same machine as three of them lost 10 and 7 by its checker.
 The first two examples of each were packets 2, 2, 3 and 4 of their flows, sent 1.000, 1.000, 3.000 and 7.000 s after the start, and each flow ended 67 s after its start: at the handshake's timeout after its last SYN.
 
 **What that leaves.** While a shard's output has failed, routers send to the buddy within 8 ms, but the buddy relays each SYN to the owner, whose output loses it. For 320 to 335 ms those slices admitted no flow,

@@ -26,3 +26,25 @@ in the cut of that slice's shard, with one connect, because its 8 s left only 0.
 
 The checker now counts a slice on which the tenant has its share as a possible home. It had also missed that share, by about 200 ports that the
 gateway holds until the next whole second. `FailedConnectTest.HomeMayBeASliceOnWhichTheTenantHasItsShare` tests the first change.
+
+## With every flow's home
+
+The checker now [computes each flow's home](causes-of-lost-packets.md), and its excuses are narrower. Sixteen runs had **no unexcused failure**.
+
+| Workload | Runs (valid) | Failed connects of the cut shard's slices | Of a healthy home that was short of ports |
+|---|---|---|---|
+| `isolated-shard.toml` | 2 (0) | 2,844, 2,071 | 9, 4 |
+| The same, with each shard cut in turn for 9 s | 3 (1) | 3,197, 3,619, 3,394 | 2, 6, 16 |
+| That, with caps of 3,000 and 400,000 sessions | 3 (0) | 3,123, 3,060, 2,254 | 5, 0, 8 |
+| That without those caps, at 25,500 flows/s on 32 idle vCPUs | 1 (0) | 31,189 | 55 |
+| 6% of the peak traffic, with four cuts | 3 (0) | 651, 1,059, 948 | 0 |
+| Half of the peak traffic, with four cuts, on 32 idle vCPUs | 1 (1) | 13,533 | 0 |
+| `partitions.toml` | 3 (1) | 67, 47, 48 | 0 |
+
+The other runs had four shared CPUs. A late generator made all invalid runs invalid.
+
+So a failure outside the cut shard's slices needed a shortage of ports. In the seven examples that I read, the flow was the crawler's, its home was the slice with referrals, and it started 22 to 133 ms into a cut.
+That is the referral above, as far as the record shows: no packet was captured. It stays a known issue, because a home that took its referral back could give a flow two endpoints.
+The first runs' failures did not recur at their rate, so I cannot show whether they were referrals or flows whose home the old checker had guessed wrongly.
+
+**Not traced.** One run at 6%, whose generators were 4 s late, counted 305 refusals as `quota_unavailable` during one cut. The two failed connects with that cause were excused, and the example's home had moved from the cut shard. The two runs on idle CPUs counted none.

@@ -70,6 +70,23 @@ The median stall and the routers' CPU time show no cost of parsing the copies in
 
 **The stall of 105 ms** was not traced. It came in the only run with much steal, and 0.7.0 had one of 96 ms in an earlier run with a steal of 0.44.
 
+### A later build
+
+8b87322e ran `peak-machine-losses.toml` once with each value of `failover.admit_during_snapshot`, on another such VM. Both runs were valid, and refused, lost and broke nothing.
+
+| | Default | With the setting |
+|---|---|---|
+| Steal, CPUs | 0.02 | 0.87 |
+| Longest wait of a first packet, ms | **382** | 142 |
+| Two copies after, s | 0.47 | 0.39 |
+| Median stall; longest in; out, ms | 6.26; 12.0; 11.2 | 6.17; 8.7; 8.6 |
+| Stranded packets | 797 | 768 |
+| First packet's p99, ms | 0.84 | **1.26** |
+| Packets per shard CPU-second; per router's | **93.2k**; 467k | **90.1k**; 441k |
+| Bytes for each session | **1,492** | **1,492** |
+
+The further 55 bytes were not traced. The flow log's queue became a pinned array between the two builds.
+
 ### Late probes
 
 Four of six [earlier runs](admission-during-a-snapshot.md#against-release-070) of 0.8.0 were invalid, three of them by a probe that was 24 to 30 ms late, and none of 0.7.0. That did not recur.
@@ -77,5 +94,8 @@ Four of six [earlier runs](admission-during-a-snapshot.md#against-release-070) o
 | Suspect | Result |
 |---|---|
 | The sampling of slices and causes, or the larger rows of flows | The six runs above had both. Their longest iteration took 11 ms, and five took over 7 ms, against one in the three runs of 0.7.0 |
+| The partial buddy, which the earlier runs had | One run with it was valid, and had no iteration over 7 ms |
 | The scan of all flows for a probe of a released tuple | It was counted, and never ran |
 | Page faults beyond the reserved heap | No iteration over 7 ms had more than 15 |
+
+So the cause is not known. The three had a steal of 0.11 to 0.14 CPUs in their worst second, which is enough to hide a vCPU's pause of 30 ms, but valid runs had more.
